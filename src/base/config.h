@@ -78,6 +78,8 @@ struct Config {
   }
   // A file system call fails with EIO after this time.
   Duration operation_timeout = kDefaultOperationTimeout;
+  // The processes that keep a lost file lock are terminated after this time. 0 disables that.
+  Duration lost_lock_timeout = 30s;
   // Maximum age of a dirty write before its flush starts.
   Duration flush_interval = 100ms;
   // The background scrub verifies all stored data once in this time. 0 disables it.

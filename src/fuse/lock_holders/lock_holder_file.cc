@@ -1,11 +1,13 @@
 #include "fuse/lock_holders/lock_holder_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/fmt/fmt.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <fstream>
 
@@ -16,7 +18,19 @@ namespace gyrefs::fuse {
 namespace {
 
 // A changed layout needs another name prefix.
-static_assert(sizeof(LockHolder) == 56 && std::has_unique_object_representations_v<LockHolder>);
+static_assert(sizeof(LockHolder) == 48 && std::has_unique_object_representations_v<LockHolder>);
+
+// The slot of the files "holders-*", which release 0.1.0 writes.
+struct FormerLockHolder {
+  explicit operator LockHolder() const { return {file, 0, process_id, grant_time, is_process_lock}; }
+
+  FileIdentity file;
+  uint64_t process_id = 0;
+  TimePoint grant_time;
+  std::array<uint32_t, 5> unused{};
+  uint32_t is_process_lock = 0;
+};
+static_assert(sizeof(FormerLockHolder) == 56);
 
 // Returns a directory to which only this user has access, or an empty path.
 std::filesystem::path create_runtime_directory() {
@@ -33,90 +47,83 @@ std::filesystem::path create_runtime_directory() {
 }
 
 // Process ids and device numbers have a meaning only within one boot and one PID namespace.
-std::string make_holder_file_prefix(const std::string& mount_path) {
+std::string make_mount_key(const std::string& mount_path) {
   std::string key;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> key;
   std::error_code error;
   key += std::filesystem::read_symlink("/proc/self/ns/pid", error).string() + mount_path;
-  return fmt::format("holders-{:016x}-", compute_crc64(key.data(), key.size()));
+  return fmt::format("{:016x}", compute_crc64(key.data(), key.size()));
+}
+
+template <typename Slot>
+void take_holders_of_file(const std::filesystem::path& path,
+                          const std::function<bool(const LockHolder&)>& adopt) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return;
+  const absl::Cleanup close_file = [descriptor] { close(descriptor); };
+  if (flock(descriptor, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) return;
+  bool are_all_adopted = true;
+  Slot slot;
+  while (read(descriptor, &slot, sizeof(slot)) == sizeof(slot)) {
+    if (slot.file.inode != 0) are_all_adopted &= adopt(static_cast<LockHolder>(slot));
+  }
+  if (are_all_adopted) unlink(path.c_str());
 }
 
 }  // namespace
 
-LockHolderFile::LockHolderFile(const std::string& mount_path, spdlog::logger& logger)
-    : logger_(logger),
-      directory_(create_runtime_directory()),
-      name_prefix_(make_holder_file_prefix(mount_path)),
-      path_(directory_ / fmt::format("{}{}", name_prefix_, get_boot_time().time_since_epoch().count())) {
-  open_own_file();
-  open_previous_files();
+LockHolderFile::LockHolderFile(const std::string& mount_path)
+    : directory_(create_runtime_directory()),
+      mount_key_(make_mount_key(mount_path)),
+      path_(directory_ / fmt::format("locks-{}-{}", mount_key_, get_boot_time().time_since_epoch().count())) {
 }
 
 LockHolderFile::~LockHolderFile() {
-  for (const PreviousFile& file : previous_files_) close(file.descriptor);
   if (descriptor_ < 0) return;
   if (free_slot_indexes_.size() == slot_count_) unlink(path_.c_str());
   close(descriptor_);
 }
 
-void LockHolderFile::open_own_file() {
-  if (descriptor_ >= 0 || directory_.empty()) return;
-  descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (descriptor_ >= 0) flock(descriptor_, LOCK_EX | LOCK_NB);
-}
-
-void LockHolderFile::open_previous_files() {
+void LockHolderFile::take_previous_holders(const std::function<bool(const LockHolder&)>& adopt) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error); !error && entry != end(entry);
        entry.increment(error)) {
-    if (entry->path() == path_ || !entry->path().filename().string().starts_with(name_prefix_)) continue;
-    const int descriptor = open(entry->path().c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor >= 0) previous_files_.push_back({entry->path(), descriptor});
+    const std::string name = entry->path().filename();
+    if (name.starts_with("locks-" + mount_key_)) take_holders_of_file<LockHolder>(entry->path(), adopt);
+    if (name.starts_with("holders-" + mount_key_))
+      take_holders_of_file<FormerLockHolder>(entry->path(), adopt);
+    if (name.starts_with("forks-of-holders-" + mount_key_)) unlink(entry->path().c_str());
   }
 }
 
-void LockHolderFile::take_previous_holders(const std::function<void(const LockHolder&)>& adopt) {
-  for (PreviousFile& file : previous_files_) {
-    const bool is_daemon_running = flock(file.descriptor, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-    if (std::exchange(file.is_read, true) && is_daemon_running) continue;
-    LockHolder holder;
-    for (off_t offset = 0; pread(file.descriptor, &holder, sizeof(holder), offset) == sizeof(holder);
-         offset += sizeof(holder)) {
-      if (holder.file.inode != 0) adopt(holder);
-    }
-    if (is_daemon_running) continue;
-    unlink(file.path.c_str());
-    close(std::exchange(file.descriptor, -1));
-  }
-  std::erase_if(previous_files_, [](const PreviousFile& file) { return file.descriptor < 0; });
-}
-
-size_t LockHolderFile::add_holder(const LockHolder& holder) {
+Result<size_t> LockHolderFile::add_holder(const LockHolder& holder) {
   if (free_slot_indexes_.empty()) free_slot_indexes_.push_back(slot_count_++);
   const size_t slot_index = free_slot_indexes_.back();
+  RETURN_IF_ERROR(write_slot(slot_index, holder));
   free_slot_indexes_.pop_back();
-  write_slot(slot_index, holder);
   return slot_index;
 }
 
+// A slot that is not cleared stops the next daemon only while a process has its file open.
 void LockHolderFile::remove_holder(size_t slot_index) {
   free_slot_indexes_.push_back(slot_index);
-  write_slot(slot_index, {});
+  write_slot(slot_index, {}).IgnoreError();
 }
 
-std::filesystem::path LockHolderFile::get_fork_file_path() const {
-  return directory_.empty() ? directory_
-                            : directory_ / ("forks-of-" + name_prefix_.substr(0, name_prefix_.size() - 1));
-}
-
-void LockHolderFile::write_slot(size_t slot_index, const LockHolder& holder) {
-  open_own_file();
-  const auto offset = static_cast<off_t>(slot_index * sizeof(holder));
-  if (descriptor_ >= 0 && pwrite(descriptor_, &holder, sizeof(holder), offset) == sizeof(holder)) return;
-  if (std::exchange(has_logged_failure_, true)) return;
-  logger_.warn("cannot record lock holders in {}, so a restarted daemon will not refuse their changes: {}",
-               directory_.empty() ? "/run or /dev/shm" : path_.string(),
-               std::strerror(directory_.empty() ? EACCES : errno));
+Status LockHolderFile::write_slot(size_t slot_index, const LockHolder& holder) {
+  if (directory_.empty()) return make_error(EACCES, "cannot create a private directory in /run or /dev/shm");
+  if (descriptor_ < 0) {
+    descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (descriptor_ < 0)
+      return make_error(errno, fmt::format("cannot create {}: {}", path_.string(), std::strerror(errno)));
+    flock(descriptor_, LOCK_EX);
+  }
+  const ssize_t size =
+      pwrite(descriptor_, &holder, sizeof(holder), static_cast<off_t>(slot_index * sizeof(holder)));
+  if (size == sizeof(holder)) return {};
+  const int error_number = size < 0 ? errno : ENOSPC;
+  return make_error(error_number,
+                    fmt::format("cannot write {}: {}", path_.string(), std::strerror(error_number)));
 }
 
 }  // namespace gyrefs::fuse

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <spdlog/logger.h>
-
 #include <filesystem>
+#include <functional>
+#include <vector>
 
 #include "fuse/lock_holders/lock_holder.h"
 
@@ -12,45 +12,31 @@ namespace gyrefs::fuse {
 // array of LockHolder, in which a free slot has zeros. It need not survive a reboot, so it is never synced.
 class LockHolderFile {
  public:
-  LockHolderFile(const std::string& mount_path, spdlog::logger& logger);
+  explicit LockHolderFile(const std::string& mount_path);
   LockHolderFile(const LockHolderFile&) = delete;
   LockHolderFile& operator=(const LockHolderFile&) = delete;
   // Removes the file if it has no holder.
   ~LockHolderFile();
 
-  // Calls `adopt` for each holder that earlier daemons have left, and then removes their files. The first
-  // call includes the daemons that are still running, but leaves their files. The first call after the exit
-  // of such a daemon reads its file again.
-  void take_previous_holders(const std::function<void(const LockHolder&)>& adopt);
+  // Calls `adopt` for each holder in the files of exited daemons. Removes each file for which all calls have
+  // returned true.
+  void take_previous_holders(const std::function<bool(const LockHolder&)>& adopt);
   // Returns the slot index.
-  size_t add_holder(const LockHolder& holder);
+  Result<size_t> add_holder(const LockHolder& holder);
   void remove_holder(size_t slot_index);
-  // Returns the path for the ForkRecorder of the mount point, or an empty one if no directory is usable.
-  std::filesystem::path get_fork_file_path() const;
 
  private:
-  struct PreviousFile {
-    std::filesystem::path path;
-    int descriptor = -1;
-    bool is_read = false;
-  };
+  Status write_slot(size_t slot_index, const LockHolder& holder);
 
-  void open_own_file();
-  void open_previous_files();
-  void write_slot(size_t slot_index, const LockHolder& holder);
-
-  spdlog::logger& logger_;
   // Empty if no directory is usable.
   std::filesystem::path directory_;
-  // Common to the files of all daemons on the mount point.
-  std::string name_prefix_;
+  // Common to the file names of all daemons on the mount point.
+  std::string mount_key_;
   std::filesystem::path path_;
-  // Has an exclusive flock lock, which shows a successor that this daemon is running.
+  // Has an exclusive flock lock, because a daemon in another mount namespace can have the same mount_key_.
   int descriptor_ = -1;
-  std::vector<PreviousFile> previous_files_;
   size_t slot_count_ = 0;
   std::vector<size_t> free_slot_indexes_;
-  bool has_logged_failure_ = false;
 };
 
 }  // namespace gyrefs::fuse

@@ -20,8 +20,7 @@ void LockOwner::lower_mode(Range range, token::TokenMode mode) {
 }
 
 LockOwnerTable::Key LockOwnerTable::make_key(const LockOwnerName& name, LockScope scope) {
-  return {name.incarnation, name.family, name.kernel_id,
-          scope == LockScope::kDescription ? name.file_number : 0};
+  return {name.family, name.kernel_id, scope == LockScope::kDescription ? name.file_number : 0};
 }
 
 std::shared_ptr<LockOwner> LockOwnerTable::find_owner(const LockOwnerName& name) const {
@@ -34,12 +33,8 @@ std::shared_ptr<LockOwner> LockOwnerTable::find_owner(const LockOwnerName& name)
 std::shared_ptr<LockOwner> LockOwnerTable::add_owner(const LockOwnerName& name, LockScope scope,
                                                      uint64_t id) {
   if (std::shared_ptr<LockOwner> owner = find_owner(name)) return owner;
-  return owners_[make_key(name, scope)] =
-             std::make_shared<LockOwner>(LockOwner{.id = id,
-                                                   .incarnation = name.incarnation,
-                                                   .family = name.family,
-                                                   .scope = scope,
-                                                   .file_number = name.file_number});
+  return owners_[make_key(name, scope)] = std::make_shared<LockOwner>(
+             LockOwner{.id = id, .family = name.family, .scope = scope, .file_number = name.file_number});
 }
 
 std::shared_ptr<LockOwner> LockOwnerTable::close_process_owner(const LockOwnerName& name) {
@@ -74,12 +69,11 @@ std::vector<LockOwner> LockOwnerTable::remove_file(uint64_t number) {
   return file_owners;
 }
 
-bool LockOwnerTable::may_have_locks(uint64_t number, Incarnation incarnation) const {
+bool LockOwnerTable::may_have_locks(uint64_t number) const {
   return std::ranges::any_of(owners_, [&](const auto& entry) {
     const LockOwner& owner = *entry.second;
     return owner.may_have_been_granted &&
-           (owner.file_number == number ||
-            (owner.family == token::LockFamily::kFcntl && owner.incarnation == incarnation));
+           (owner.file_number == number || owner.family == token::LockFamily::kFcntl);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -22,7 +23,8 @@ struct LockOwner {
   // The owner in the lock protocol. The kernel reuses its own ids at once, so with those, a late release
   // would remove the lock of the next owner.
   uint64_t id = 0;
-  Incarnation incarnation = kNoIncarnation;
+  // Those under which the lock server may list its locks. Only a reclaim in progress adds a second one.
+  std::set<Incarnation> incarnations;
   token::LockFamily family{};
   LockScope scope{};
   // The file of the latest grant. Without one, or after the RELEASE of that file, that of a lock request.
@@ -35,8 +37,6 @@ struct LockOwner {
   uint64_t close_count = 0;
   uint64_t grant_count = 0;
   bool may_have_been_granted = false;
-  // The start time of the recording of forks to which the descendants of the file's opener have been added.
-  TimePoint searched_recording_time;
   // The locks that the application has been told of, and has not given up.
   token::ModeRanges locks;
   // For each request in progress, what later unlocks, downgrades and closes have left of its grant.
@@ -47,8 +47,6 @@ struct LockOwner {
 struct LockOwnerName {
   bool operator==(const LockOwnerName&) const = default;
 
-  // The incarnation of the file's handle. A file of an earlier one cannot release the locks of a later one.
-  Incarnation incarnation = kNoIncarnation;
   token::LockFamily family{};
   uint64_t kernel_id = 0;
   uint64_t file_number = 0;
@@ -69,13 +67,13 @@ class LockOwnerTable {
   std::vector<LockOwner> list_file_owners(uint64_t number) const;
   // Returns and removes them.
   std::vector<LockOwner> remove_file(uint64_t number);
-  // Returns true if the user of the file `number` may rely on a lock of `incarnation`. An fcntl lock covers
-  // all descriptors of its process.
-  bool may_have_locks(uint64_t number, Incarnation incarnation) const;
+  // Returns true if the user of the file `number` may rely on a lock. An fcntl lock covers all descriptors of
+  // its process.
+  bool may_have_locks(uint64_t number) const;
 
  private:
   // Its file number is 0 unless the scope is LockScope::kDescription.
-  using Key = std::tuple<Incarnation, token::LockFamily, uint64_t, uint64_t>;
+  using Key = std::tuple<token::LockFamily, uint64_t, uint64_t>;
 
   static Key make_key(const LockOwnerName& name, LockScope scope);
 

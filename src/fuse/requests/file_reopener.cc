@@ -60,7 +60,6 @@ std::vector<uint64_t> FileReopener::select_files(InodeId inode) {
   for (const uint64_t number : numbers) {
     OpenFileTable::OpenFile& file = *files.find_file(number);
     if (file.handle.incarnation == incarnation) continue;
-    file.can_be_reopened = file.can_be_reopened && !files.may_have_locks(number);
     if (file.is_executed && !file.can_be_reopened)
       file.read_node->has_unclaimed_program = file.read_node->is_superseded = true;
   }

@@ -13,20 +13,24 @@ class FileReopener {
   // Starts to reopen all files if the incarnation has changed.
   void start_reopening();
 
-  // Returns handle_request(), called once the files of the request's inode are reopened. A request that only
-  // reads such a file is repeated after an expulsion, until its deadline.
+  // Returns handle_request(), called once the locks of the mount are reclaimed and the files of the request's
+  // inode are reopened. A request that only reads such a file is repeated after an expulsion, until its
+  // deadline.
   template <typename Function>
   Task<Reply> run_request(const Request& request, Function handle_request) {
     while (true) {
+      CO_RETURN_IF_ERROR(co_await context_.lock_holders.admit_request(request));
       for (start_reopening(); jobs_.contains(request.inode); start_reopening()) {
         if (!co_await job_finished_.wait_until(request.deadline))
           co_return make_error(EIO, "the file was not reopened in time after an expulsion");
       }
       if (has_failed_files(request)) CO_RETURN_IF_ERROR(co_await refuse_descriptor_call(request));
-      if (request.has_opcode(FUSE_READ) && request.slot == nullptr)
-        CO_RETURN_IF_ERROR(context_.lock_holders.verify_reader(request));
       const Incarnation incarnation = incarnation_;
       Reply reply = co_await handle_request();
+      // After an expulsion during the request, the next holder of a lost lock may have written the result.
+      if (reply.ok() && request.has_opcode(FUSE_READ, FUSE_READDIR, FUSE_READLINK, FUSE_LSEEK, FUSE_GETXATTR,
+                                           FUSE_LISTXATTR))
+        CO_RETURN_IF_ERROR(co_await context_.lock_holders.admit_request(request));
       if (reply.ok() || incarnation == context_.node.get_incarnation() || !is_repeatable(request))
         co_return reply;
     }

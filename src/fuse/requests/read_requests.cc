@@ -87,11 +87,6 @@ Task<Reply> begin_read(const HandlerContext& context, const Request& request, co
   if (!reads_early || size != transfer.size)
     result = co_await context.call(request, &fs::FileSystem::read, file, transfer.offset, size);
   CO_ASSIGN_OR_RETURN(BufferList data, std::move(result).value());
-  if (context.lock_holders.needs_version_check(request)) {
-    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                        co_await context.call(request, &fs::FileSystem::get_attributes, request.inode));
-    CO_RETURN_IF_ERROR(co_await context.lock_holders.verify_read_version(request, attributes.content_time));
-  }
 
   if (size <= transfer.size || get_total_size(data) < transfer.size) {
     context.calls.record_result(request, transfer, call, get_total_size(data));

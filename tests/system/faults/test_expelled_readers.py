@@ -97,7 +97,7 @@ def test_reopened_descriptor_watches_the_size_and_keeps_a_removed_file(cluster):
 
 
 @pytest.mark.parametrize("lock_function", [fcntl.lockf, fcntl.flock])
-def test_descriptors_that_can_write_or_have_lost_a_lock_fail(cluster, lock_function):
+def test_only_descriptors_that_can_write_fail(cluster, lock_function):
     written_path, locked_path = cluster.mounts[0] / "written", cluster.mounts[0] / "locked"
     written_path.write_bytes(b"data")
     locked_path.write_bytes(b"data")
@@ -107,9 +107,9 @@ def test_descriptors_that_can_write_or_have_lost_a_lock_fail(cluster, lock_funct
             lock_function(locked, fcntl.LOCK_SH)
             expel_node(cluster)
             assert os.pread(reader, 4, 0) == b"data"
-        for descriptor in (writer, locked):
-            with expect_error(errno.EIO):
-                os.pread(descriptor, 4, 0)
+        assert os.pread(locked, 4, 0) == b"data"
+        with expect_error(errno.EIO):
+            os.pread(writer, 4, 0)
         # The kernel's size of the failed descriptor must not stay at the old end of the file.
         for size in (5, 6):
             os.truncate(cluster.mounts[1] / "written", size)

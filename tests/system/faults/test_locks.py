@@ -199,6 +199,12 @@ def test_expelled_holder_cannot_write_under_its_lost_lock(cluster, open_on_each_
         with expect_error(errno.EIO):
             os.pwrite(holder, b"bad", 0)
         wait_until(lambda: cluster.get_stats(0)["expulsion_count"] == 1)
+    for family, (holder, *_) in descriptors.items():
+        with expect_error(errno.EIO):
+            (cluster.mounts[0] / family).read_bytes()
+        with expect_error(errno.EIO):
+            set_lock(family, holder, fcntl.F_UNLCK)
+    for family, (holder, *_) in descriptors.items():
         with open_descriptor(cluster.mounts[0] / family) as reopened:
             with expect_error(errno.EIO):
                 os.pwrite(holder, b"bad", 0)

@@ -6,8 +6,8 @@ import subprocess
 import sys
 
 import pytest
-from fork_records_support import FORK_PROGRAM
 from harness import list_agents_of, open_descriptor, wait_until
+from lost_locks_support import FORK_PROGRAM
 
 # A child with the process id argv[2] opens argv[1], and prints its mode after a line of input.
 MODE_PROGRAM = "import os, sys" + FORK_PROGRAM + """

@@ -1,4 +1,4 @@
-"""A program that has lost a lock in an expulsion or a restart of its daemon must not change any file."""
+"""A lock that is lost in an expulsion or a restart of the daemon stops the mount until its release."""
 
 import contextlib
 import errno
@@ -6,20 +6,19 @@ import fcntl
 import os
 import signal
 import sqlite3
+import struct
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
-from harness import list_children, mount_in_pid_namespace, wait_until
-from lost_locks_support import (DAEMONIZE_STATEMENT, LOCK_STATEMENTS, OPEN_STATEMENT, START_DAEMON_STATEMENT,
-                                Interpreter, drop_locks_of_first_node, lock_after_starting_job,
-                                mount_in_container, skip_without_process_connector,
-                                start_programs_in_one_group)
-from process_control import Cgroup
+from harness import open_descriptor, run_gyrefs, wait_until
+from lost_locks_support import (DAEMONIZE_STATEMENT, FORK_PROGRAM, LOCK_STATEMENTS, MAP_STATEMENT,
+                                MKDIR_STATEMENT, OPEN_STATEMENT, START_DAEMON_STATEMENT, Interpreter,
+                                drop_locks_of_first_node, mount_in_container)
 from system_calls import expect_error, open_on_failing_node
 
-# The field syscr counts the daemon's read calls.
-READ_COUNT_EXPRESSION = "int(open(f'/proc/{daemon.pid}/io').read().split()[5])"
-CHANGE_STATEMENTS = [
+REFUSED_STATEMENTS = [
     "os.open(f'{root}/data', os.O_WRONLY)",
     "os.open(f'{root}/new', os.O_RDONLY | os.O_CREAT)",
     "os.truncate(f'{root}/data', 0)",
@@ -31,10 +30,12 @@ CHANGE_STATEMENTS = [
     "os.chmod(f'{root}/data', 0o600)",
     "os.utime(f'{root}/data')",
     "os.setxattr(f'{root}/data', 'user.name', b'value')",
-    "os.write(second_lock, b'stale')",
-    "os.posix_fallocate(second_lock, 0, 10)",
-    "os.ftruncate(second_lock, 10)",
+    "os.open(f'{root}/data', os.O_RDONLY)",
+    "os.listdir(root)",
+    "os.readlink(f'{root}/link')",
+    "os.getxattr(f'{root}/data', 'user.name')",
 ]
+SERVED_STATEMENTS = ["assert os.stat(f'{root}/data').st_size == 4", "os.statvfs(root)"]
 # Leaves a thread that reads one line, and then prints the exit code of a child that creates a file.
 MAIN_THREAD_EXIT_STATEMENT = (
     "import ctypes, threading; threading.Thread(target=lambda: [input(), "
@@ -49,29 +50,35 @@ SHELL_PATTERNS = {
     "exited_parent": 'exec 8<&0; (flock 9; setsid sh -c "$1" <&8 &) 9>"$0"',
     "container": 'unshare --pid --mount --fork --mount-proc flock "$0" sh -c "$1"',
 }
-# Starts 2,400 orphans that create a file in the directory $0. `cat` exits after the last one.
-DOUBLE_FORK_SCRIPT = """
-for worker in $(seq 16); do
-    for index in $(seq 150); do (sleep 0.003; (sleep 0.01; true > "$0/job-$worker-$index") &); done &
-done 2>/dev/null | cat
-"""
+UNLOCK_STATEMENTS = {
+    "posix": "fcntl.lockf(lock, fcntl.LOCK_UN)", "flock": "fcntl.flock(lock, fcntl.LOCK_UN)",
+    "ofd": "fcntl.fcntl(lock, fcntl.F_OFD_SETLK, struct.pack('hhqqi4x', fcntl.F_UNLCK, 0, 0, 0, 0))"}
 
 
 @pytest.fixture
 def cluster(make_cluster):
-    return make_cluster(nodes=2)
+    """The timeout must not end a holder of these tests."""
+    return make_cluster(nodes=2, lost_lock_timeout="0s")
 
 
-@pytest.fixture
-def require_process_connector():
-    skip_without_process_connector()
+def continue_in_orphan(interpreter):
+    interpreter.run_statements("parent_id = os.getpid()", DAEMONIZE_STATEMENT,
+                               "while os.getppid() == parent_id: os.sched_yield()")
+
+
+def find_holder_file(cluster):
+    """Returns the path of the holder file of node-0, which must have granted a lock."""
+    paths = [Path(os.path.realpath(link)) for link in Path(f"/proc/{cluster.pids['node-0']}/fd").iterdir()]
+    [path] = [path for path in paths if path.name.startswith("locks-")]
+    return path
 
 
 @pytest.mark.sanitizer
 @pytest.mark.parametrize("fault", FAULTS)
-def test_holder_changes_nothing_until_it_closes_the_lost_lock(cluster, fault):
+def test_mount_is_stopped_until_each_lost_lock_is_closed(cluster, fault):
     root = cluster.mounts[0]
     (root / "data").write_bytes(b"data")
+    (root / "link").symlink_to("data")
     with contextlib.ExitStack() as stack:
         holders = {family: stack.enter_context(Interpreter(root)) for family in LOCK_STATEMENTS}
         former_holder, reader = (stack.enter_context(Interpreter(root)) for _ in range(2))
@@ -79,27 +86,52 @@ def test_holder_changes_nothing_until_it_closes_the_lost_lock(cluster, fault):
             holder.run_statements(f"path = f'{{root}}/{family}'",
                                   "lock = os.open(path, os.O_RDWR | os.O_CREAT)", LOCK_STATEMENTS[family])
         former_holder.run_statements("lock = os.open(f'{root}/unlocked', os.O_RDWR | os.O_CREAT)",
-                                     LOCK_STATEMENTS["posix"], "fcntl.lockf(lock, fcntl.LOCK_UN)")
+                                     LOCK_STATEMENTS["posix"], UNLOCK_STATEMENTS["posix"])
         reader.run_statements("os.open(f'{root}/posix', os.O_RDONLY)")
         if fault == "expulsion":
             reader.run_statements("os.dup(os.open(f'{root}/flock', os.O_RDONLY))")
         drop_locks_of_first_node(cluster, fault)
 
         for family, holder in holders.items():
-            holder.run_statements("second_lock = os.open(path, os.O_RDWR)",
-                                  "assert open(f'{root}/data').read() == 'data'")
-            errors = {statement: holder.get_error(statement) for statement in CHANGE_STATEMENTS}
-            assert errors == dict.fromkeys(CHANGE_STATEMENTS, errno.EIO), family
-            holder.run_statements("assert subprocess.call(['touch', f'{root}/new']) == 1")
-        for unrelated in (former_holder, reader):
-            unrelated.run_statements("os.mkdir(f'{root}/{os.getpid()}')")
+            for program in (holder, reader):
+                errors = {statement: program.get_error(statement) for statement in REFUSED_STATEMENTS}
+                assert errors == dict.fromkeys(REFUSED_STATEMENTS, errno.EIO), family
+                program.run_statements(*SERVED_STATEMENTS)
+            assert cluster.get_stats(0)["lost_lock_refusal_count"] > 0
+            assert holder.get_error("os.close(lock)") != 0
         assert (cluster.mounts[1] / "data").read_bytes() == b"data"
         assert not (cluster.mounts[1] / "new").exists()
-
         for family, holder in holders.items():
-            holder.get_error("os.close(lock)")
-            holder.run_statements("lock = second_lock", LOCK_STATEMENTS[family], "os.write(lock, b'current')",
-                                  "os.utime(f'{root}/data')")
+            holder.run_statements("lock = os.open(path, os.O_RDWR)", LOCK_STATEMENTS[family],
+                                  "os.write(lock, b'current')", "os.utime(f'{root}/data')")
+
+
+@pytest.mark.parametrize("family", LOCK_STATEMENTS)
+def test_unlock_of_a_lost_lock_fails_and_ends_the_stop(cluster, family):
+    (cluster.mounts[1] / "lock").write_bytes(b"old")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, "reader = os.open(f'{root}/lock', os.O_RDONLY)",
+                              LOCK_STATEMENTS[family])
+        drop_locks_of_first_node(cluster, "expulsion")
+        (cluster.mounts[1] / "lock").write_bytes(b"new")
+        for statement in ("os.pread(reader, 3, 0)", "fcntl.lockf(reader, fcntl.LOCK_SH)",
+                          "fcntl.flock(reader, fcntl.LOCK_SH)", UNLOCK_STATEMENTS[family]):
+            assert holder.get_error(statement) == errno.EIO, statement
+        holder.run_statements("assert os.pread(reader, 3, 0) == b'new'", OPEN_STATEMENT,
+                              LOCK_STATEMENTS[family])
+
+
+@pytest.mark.parametrize("fault", ["expulsion", "kill"])
+def test_status_names_the_file_and_the_holder_of_a_lost_lock(cluster, fault):
+    def get_status_output():
+        return run_gyrefs("status", cluster.config_path, check=False).stdout
+
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, fault)
+        wait_until(lambda: f"/lock in process {holder.process.pid} " in get_status_output())
+        assert "is degraded" in get_status_output()
+    wait_until(lambda: "is healthy" in get_status_output())
 
 
 @pytest.mark.parametrize("fault", ["expulsion", "kill", "two_kills"])
@@ -114,190 +146,156 @@ def test_shell_command_under_a_lost_lock_changes_nothing(cluster, fault):
             assert shells[name].stdout.readline() == "locked\n"
         for step in ["kill", "kill"] if fault == "two_kills" else [fault]:
             drop_locks_of_first_node(cluster, step)
-        subprocess.run(["flock", root / "parent", "touch", root / "unrelated"], check=True)
     finally:
         outputs = {name: shell.communicate("\n")[0] for name, shell in shells.items()}
     assert outputs == dict.fromkeys(SHELL_PATTERNS, "1\n")
     assert list(cluster.mounts[1].glob("*.new")) == []
+    subprocess.run(["flock", root / "parent", "touch", root / "unrelated"], check=True)
 
 
-@pytest.mark.sanitizer
-@pytest.mark.usefixtures("require_process_connector")
 @pytest.mark.parametrize(("faults", "family"), [(["expulsion"], "flock"), (["kill", "kill"], "posix"),
                                                 (["termination"], "ofd")], ids=FAULTS)
-def test_orphaned_job_of_a_holder_changes_nothing_after_the_loss_of_the_lock(cluster, faults, family):
+def test_orphans_and_unrelated_processes_are_refused_until_the_release(cluster, faults, family):
     root = cluster.mounts[0]
-    with Interpreter(root) as holder, Interpreter(root) as unrelated:
-        # With this lock, the daemon also records the forks that precede the lock of the holder.
-        unrelated.run_statements("lock = os.open(f'{root}/other', os.O_RDWR | os.O_CREAT)",
-                                 LOCK_STATEMENTS["posix"])
-        holder.run_statements("earlier_job = start_orphan()",
-                              "lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
-                              LOCK_STATEMENTS[family], "job = start_orphan()")
-        # After this many forks, the daemon removes its records of exited processes.
-        unrelated.run_statements("os.close(lock)", "job = start_orphan()",
-                                 "os.system('for index in $(seq 1200); do (:) & done; wait')")
-        holder.run_statements("later_job = start_orphan()", "create_in_orphan(job)",
-                              "os.unlink(f'{root}/new')")
+    with Interpreter(root) as holder, Interpreter(root, start_new_session=True) as unrelated:
+        holder.run_statements("earlier_job = start_orphan()", OPEN_STATEMENT, LOCK_STATEMENTS[family],
+                              "job = start_orphan()")
+        unrelated.run_statements("job = start_orphan()")
         for fault in faults:
             drop_locks_of_first_node(cluster, fault)
-
-        for job in ("job", "later_job"):
-            assert holder.get_error(f"create_in_orphan({job})") == errno.EIO
-        assert holder.get_error("create_in_orphan(start_orphan())") == errno.EIO
+        jobs = [(holder, "earlier_job"), (holder, "job"), (holder, "start_orphan()"), (unrelated, "job")]
+        for program, job in jobs:
+            assert program.get_error(f"create_in_orphan({job})") == errno.EIO
         assert not (cluster.mounts[1] / "new").exists()
-        holder.run_statements("create_in_orphan(earlier_job)")
-        unrelated.run_statements("create_in_orphan(job)", "create_in_orphan(start_orphan())")
         holder.get_error("os.close(lock)")
-        holder.run_statements("create_in_orphan(job)")
+        for program, job in jobs:
+            program.run_statements(f"create_in_orphan({job})")
 
 
-@pytest.mark.usefixtures("require_process_connector")
-def test_jobs_that_are_orphaned_during_a_compaction_change_nothing(cluster):
+def test_job_that_is_orphaned_while_no_daemon_runs_changes_nothing(cluster):
     with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
-                              LOCK_STATEMENTS["posix"])
-        drop_locks_of_first_node(cluster, "expulsion")
-        holder.run_statements(f"subprocess.run(['sh', '-c', {DOUBLE_FORK_SCRIPT!r}, root])")
-    assert list(cluster.mounts[1].glob("job-*")) == []
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"])
+        cluster.kill("node-0")
+        holder.run_statements("job = start_orphan()")
+        cluster.start("node-0")
+        assert holder.get_error("create_in_orphan(job)") == errno.EIO
 
 
-def remove_empty_cgroup(path):
-    with contextlib.suppress(OSError):
-        path.rmdir()
-    return not path.exists()
+def test_job_of_an_unrecorded_orphan_from_during_a_restart_changes_nothing(cluster):
+    """The opener locks the description after the exit of the orphan's parent."""
+    with Interpreter(cluster.mounts[0]) as program:
+        program.run_statements(OPEN_STATEMENT, f"exec({FORK_PROGRAM!r})", "holder_id = os.getpid()",
+                               "grant_pipe = os.pipe()",
+                               f"signal.signal(signal.SIGUSR1, lambda *_: [{LOCK_STATEMENTS['flock']}, "
+                               "os.write(grant_pipe[1], b'1')])", "continue_in_child(os.fork())")
+        continue_in_orphan(program)
+        program.run_statements("os.kill(holder_id, signal.SIGUSR1)", "os.read(grant_pipe[0], 1)")
+        cluster.terminate("node-0")
+        program.get_error("os.close(lock)")
+        cluster.start("node-0")
+        continue_in_orphan(program)
+        assert program.get_error(MKDIR_STATEMENT) == errno.EIO
 
 
-def assert_only_job_of_holder_is_refused(holder, unrelated):
-    assert holder.get_error("create_in_orphan(job)") == errno.EIO
-    unrelated.run_statements("assert not os.path.exists(f'{root}/new')", "create_in_orphan(job)")
-    holder.run_statements("create_in_orphan(earlier_job)")
-    holder.get_error("os.close(lock)")
-    holder.run_statements("create_in_orphan(job)")
+def test_orphan_of_a_reused_id_that_exits_during_the_restart_changes_nothing(cluster):
+    with Interpreter(cluster.mounts[0], start_new_session=True) as program:
+        program.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"], f"exec({FORK_PROGRAM!r})")
+        with Interpreter(cluster.mounts[0]) as unrelated:
+            unrelated.run_statements("os.mkdir(f'{root}/unrelated')")
+            cluster.terminate("node-0")
+        if clone_error := program.get_error(f"continue_in_child(fork_with_id({unrelated.process.pid}))"):
+            pytest.skip(f"clone3 with set_tid={unrelated.process.pid} failed: {os.strerror(clone_error)}")
+        continue_in_orphan(program)
+        cluster.start("node-0")
+        assert program.get_error(MKDIR_STATEMENT) == errno.EIO
 
 
-@pytest.mark.sanitizer
-@pytest.mark.parametrize(("fault", "family", "holder_statement", "job_options"),
-                         [("kill", "posix", "os.setpgrp()", ""),
-                          ("terminate", "flock", "os.setsid()", "preexec_fn=os.setpgrp"),
-                          ("kill", "ofd", None, "preexec_fn=os.setsid")],
-                         ids=["process_group", "session", "cgroup"])
-def test_orphan_without_a_fork_record_is_refused_in_a_group_of_the_holder(request, cluster, fault, family,
-                                                                          holder_statement, job_options):
-    root = cluster.mounts[0]
-    with Interpreter(root) as holder, Interpreter(root) as unrelated:
-        for program in (holder, unrelated):
-            if holder_statement:
-                program.run_statements(holder_statement)
-            else:
-                cgroup = Cgroup(2)
-                request.addfinalizer(lambda path=cgroup.path: wait_until(lambda: remove_empty_cgroup(path)))
-                cgroup.add_process(program.process.pid)
-        lock_after_starting_job(holder, family)
-        getattr(cluster, fault)("node-0")
-        for program in (holder, unrelated):
-            program.run_statements(f"job = start_orphan({job_options})")
-        with Interpreter(root) as sibling:
-            cluster.start("node-0")
-            sibling.run_statements("os.mkdir(f'{root}/sibling')")
-        assert_only_job_of_holder_is_refused(holder, unrelated)
-
-
-def test_orphan_of_a_holder_that_has_inherited_its_descriptor_is_refused(cluster):
+@pytest.mark.parametrize("fault", ["expulsion", "kill"])
+def test_inherited_descriptor_keeps_the_mount_stopped_after_the_close_of_the_locker(cluster, fault):
     root = cluster.mounts[0]
     with contextlib.ExitStack() as stack:
         with open_on_failing_node(root / "lock") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             holder = stack.enter_context(Interpreter(root, pass_fds=[lock], start_new_session=True))
-        cluster.kill("node-0")
         holder.run_statements("job = start_orphan()")
-        cluster.start("node-0")
+        drop_locks_of_first_node(cluster, fault)
         assert holder.get_error("create_in_orphan(job)") == errno.EIO
         holder.get_error(f"os.close({lock})")
         holder.run_statements("create_in_orphan(job)")
 
 
-@pytest.mark.sanitizer
-@pytest.mark.usefixtures("require_process_connector")
-def test_orphan_of_a_process_from_before_the_grant_is_not_refused(cluster):
-    with start_programs_in_one_group(cluster.mounts[0]) as (holder, unrelated):
-        lock_after_starting_job(holder, "flock")
-        drop_locks_of_first_node(cluster, "termination")
-        wait_until(lambda: "read the start times" in cluster.read_logs()["node-0"])
-        unrelated.run_statements(DAEMONIZE_STATEMENT)
-        unrelated.process.wait()
-        unrelated.run_statements("os.mkdir(f'{root}/new')")
+@pytest.mark.parametrize("fault", ["expulsion", "kill"])
+def test_holder_with_only_a_mapping_of_the_locked_file_changes_nothing(cluster, fault):
+    root = cluster.mounts[0]
+    (root / "lock").write_bytes(b"data")
+    with Interpreter(root) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"], MAP_STATEMENT, "os.close(lock)")
+        drop_locks_of_first_node(cluster, fault)
+        assert holder.get_error(MKDIR_STATEMENT) == errno.EIO
+    (root / "directory").mkdir()
 
 
-def test_orphan_of_an_unrecorded_child_is_refused_after_each_restart(cluster):
-    with Interpreter(cluster.mounts[0], start_new_session=True) as holder:
-        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"], "read_end, write_end = os.pipe()")
-        cluster.terminate("node-0")
-        # Descendants evaluate the next statements. The holder keeps its lock until they have exited.
-        holder.run_statements("if os.fork(): os.close(write_end), os.wait(), os.read(read_end, 1), exit()")
+def test_holder_that_has_exited_during_a_restart_does_not_stop_the_mount(cluster):
+    root = cluster.mounts[0]
+    with open_on_failing_node(root / "other"):
+        with Interpreter(root) as holder:
+            holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+            cluster.kill("node-0")
         cluster.start("node-0")
-        holder.run_statements("parent_id = os.getpid()", DAEMONIZE_STATEMENT)
-        wait_until(lambda: holder.get_error("os.kill(parent_id, 0)") == errno.ESRCH)
-        assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
-        drop_locks_of_first_node(cluster, "termination")
-        assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
+        (root / "directory").mkdir()
 
 
-def lock_files_and_restart_daemon(container, holder, lock_count):
-    holder.run_statements(f"files = [open(f'{{root}}/{{index}}', 'w') for index in range({lock_count})]",
-                          "for file in files: fcntl.flock(file, fcntl.LOCK_EX)")
-    container.run_statements("daemon.terminate()", "daemon.wait()", START_DAEMON_STATEMENT)
-    wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
+def test_holder_file_of_the_previous_release_stops_the_mount(cluster):
+    root = cluster.mounts[0]
+    with Interpreter(root) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"])
+        status = (root / "lock").stat()
+        path = find_holder_file(cluster)
+        cluster.kill("node-0")
+        path.unlink()
+        mount_key = path.name.split("-")[1]
+        holder_path = path.with_name(f"holders-{mount_key}-1")
+        forks_path = path.with_name(f"forks-of-holders-{mount_key}")
+        task = (holder.process.pid, time.clock_gettime_ns(time.CLOCK_BOOTTIME))
+        slot = struct.pack("6Q2I", status.st_dev, status.st_ino, *task, *task, 0, 1)
+        holder_path.write_bytes(bytes(len(slot)) + slot)
+        forks_path.touch()
+        cluster.start("node-0")
+        assert holder.get_error(MKDIR_STATEMENT) == errno.EIO
+        assert not holder_path.exists() and not forks_path.exists()
+        holder.get_error("os.close(lock)")
+        holder.run_statements(MKDIR_STATEMENT)
 
 
-def test_search_for_the_holder_of_an_orphan_is_not_repeated_for_each_lock(cluster):
-    lock_count = 500
+def test_lock_fails_while_its_holder_cannot_be_recorded(cluster):
     with (mount_in_container(cluster, "--mount-proc") as (container, start_program),
-          start_program() as holder, start_program() as unrelated):
-        lock_files_and_restart_daemon(container, holder, lock_count)
-        unrelated.run_statements("job = start_orphan()")
-
-        # A periodic check of the holders adds to the count.
-        def is_read_count_bounded():
-            container.run_statements(f"read_count = {READ_COUNT_EXPRESSION}")
-            unrelated.run_statements("create_in_orphan(job)")
-            return container.get_error(
-                f"if {READ_COUNT_EXPRESSION} - read_count >= {2 * lock_count}: raise OSError(-1, '')") == 0
-
-        wait_until(is_read_count_bounded)
-
-
-def test_search_for_an_exited_holder_is_not_repeated_for_each_lock(cluster):
-    lock_count, process_count = 200, 100
-    with mount_in_container(cluster, "--mount-proc") as (container, start_program):
-        container.run_statements(f"[subprocess.Popen(['sleep', 'infinity']) for _ in range({process_count})]")
-        with start_program() as holder:
-            lock_files_and_restart_daemon(container, holder, lock_count)
-            container.run_statements(
-                "import pathlib", f"read_count = {READ_COUNT_EXPRESSION}",
-                "[holder_file] = [path for path in pathlib.Path(f'/proc/{daemon.pid}/fd').iterdir() "
-                "if b'/holders-' in subprocess.run(['readlink', path], capture_output=True).stdout]")
-        wait_until(
-            lambda: container.get_error("if any(holder_file.read_bytes()): raise OSError(-1, '')") == 0)
-        # One search reads each process at least twice.
-        container.run_statements(
-            f"if {READ_COUNT_EXPRESSION} - read_count >= {2 * lock_count * process_count}: "
-            "raise OSError(-1, '')")
+          start_program() as holder, open_descriptor(cluster.mounts[1] / "lock") as contender):
+        # This mount exists only in the mount namespace of the container.
+        container.run_statements("os.system('mount -t tmpfs -o ro,mode=700 tmpfs /run/gyrefs-locks')")
+        holder.run_statements(OPEN_STATEMENT)
+        assert holder.get_error(LOCK_STATEMENTS["flock"]) == errno.ENOLCK
+        fcntl.flock(contender, fcntl.LOCK_EX)
+        fcntl.flock(contender, fcntl.LOCK_UN)
+        container.run_statements("os.system('umount /run/gyrefs-locks')")
+        holder.run_statements(LOCK_STATEMENTS["flock"])
 
 
 @pytest.mark.parametrize("unshare_option", ["--mount-proc", "--mount"], ids=["own_proc", "proc_of_the_host"])
-def test_orphan_beside_a_daemon_in_a_container_is_refused(cluster, unshare_option):
-    with (mount_in_container(cluster, unshare_option) as (container, start_program),
-          start_program() as holder, start_program() as unrelated):
-        lock_after_starting_job(holder, "posix")
-        for program in (holder, unrelated):
-            program.run_statements("job = start_orphan()")
-        with open_on_failing_node(cluster.mounts[1] / "lock") as successor:
-            container.run_statements(f"daemon.send_signal({signal.SIGSTOP:d})")
-            fcntl.lockf(successor, fcntl.LOCK_EX)
-            container.run_statements(f"daemon.send_signal({signal.SIGCONT:d})")
+@pytest.mark.parametrize("fault", ["expulsion", "termination"])
+def test_orphan_beside_a_daemon_in_a_container_is_refused(cluster, unshare_option, fault):
+    with mount_in_container(cluster, unshare_option) as (container, start_program), start_program() as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["posix"], "job = start_orphan()")
+        if fault == "termination":
+            container.run_statements("daemon.terminate()", "daemon.wait()", START_DAEMON_STATEMENT)
+        else:
+            with open_on_failing_node(cluster.mounts[1] / "lock") as successor:
+                container.run_statements(f"daemon.send_signal({signal.SIGSTOP:d})")
+                fcntl.lockf(successor, fcntl.LOCK_EX)
+                container.run_statements(f"daemon.send_signal({signal.SIGCONT:d})")
         wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
-        assert_only_job_of_holder_is_refused(holder, unrelated)
+        assert holder.get_error("create_in_orphan(job)") == errno.EIO
+        holder.get_error("os.close(lock)")
+        holder.run_statements("create_in_orphan(job)")
 
 
 def test_caller_is_inspected_in_a_container_with_the_proc_of_the_host(cluster):
@@ -324,40 +322,6 @@ def test_unlock_from_the_end_of_a_deleted_file_ends_the_refusal(cluster):
         holder.run_statements("os.mkdir(f'{root}/new')")
 
 
-@pytest.mark.sanitizer
-def test_only_the_job_with_the_locked_description_is_refused(cluster):
-    """Neither job has opened or locked the file, and their parent has opened both descriptions."""
-    root = cluster.mounts[0]
-    with contextlib.ExitStack() as stack:
-        with open_on_failing_node(root / "lock") as lock, open_on_failing_node(root / "lock") as unlocked:
-            subprocess.run(["flock", str(lock)], pass_fds=[lock], check=True)
-            holder, other_job = (stack.enter_context(Interpreter(root, pass_fds=[descriptor]))
-                                 for descriptor in (lock, unlocked))
-            for job in (holder, other_job):
-                job.run_statements("pass")
-        drop_locks_of_first_node(cluster, "expulsion")
-        assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
-        other_job.run_statements("os.mkdir(f'{root}/other')")
-        (root / "lock").write_bytes(b"data")
-
-
-def test_job_with_a_valid_lock_keeps_it_while_another_has_lost_it(cluster):
-    path, other_path = cluster.get_paths("lock")
-    with Interpreter(cluster.mounts[0]) as old_job:
-        old_job.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
-                               LOCK_STATEMENTS["flock"])
-        drop_locks_of_first_node(cluster, "expulsion")
-        with subprocess.Popen(["sh", "-c", 'exec 8<&0; flock "$0" sh -c "($1) <&8 &"', path,
-                               f"read line; echo data >>{path}; echo $?; read line"], text=True,
-                              stdin=subprocess.PIPE, stdout=subprocess.PIPE) as launcher:
-            launcher.wait()
-            print(file=launcher.stdin, flush=True)
-            assert launcher.stdout.readline() == "0\n"
-            assert subprocess.call(["flock", "--nonblock", other_path, "true"]) == 1
-        # No copy of the job's descriptor outlasts the job.
-        subprocess.run(["flock", "--timeout", "60", other_path, "true"], check=True)
-
-
 @pytest.mark.parametrize(("fault", "family"), [("expulsion", "flock"), ("kill", "posix")])
 def test_child_of_a_holder_without_a_main_thread_is_refused(cluster, fault, family):
     root = cluster.mounts[0]
@@ -368,39 +332,6 @@ def test_child_of_a_holder_without_a_main_thread_is_refused(cluster, fault, fami
         wait_until(lambda: not os.listdir(f"/proc/{holder.process.pid}/fd"))
         drop_locks_of_first_node(cluster, fault)
         assert holder.get_error("") == 1
-
-
-@pytest.mark.parametrize("family", LOCK_STATEMENTS)
-def test_daemon_that_cannot_trace_refuses_only_the_holder(cluster, family):
-    cluster.restart_without_tracing("node-0")
-    root = cluster.mounts[0]
-    with Interpreter(root) as holder:
-        holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
-                              LOCK_STATEMENTS[family])
-        drop_locks_of_first_node(cluster, "expulsion")
-        assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
-        (root / "unrelated").mkdir()
-        holder.get_error("os.close(lock)")
-        wait_until(lambda: holder.get_error("os.mkdir(f'{root}/new')") == 0)
-
-
-def test_holder_outside_the_pid_namespace_of_the_daemon_is_refused(cluster):
-    root = cluster.directory / "contained"
-    with mount_in_pid_namespace(cluster, root), Interpreter(root) as holder:
-        holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)",
-                              LOCK_STATEMENTS["posix"])
-        [launcher_pid] = list_children(os.getpid(), "unshare")
-        [daemon_pid] = list_children(launcher_pid, "")
-        with open_on_failing_node(cluster.mounts[1] / "lock") as successor:
-            os.kill(daemon_pid, signal.SIGSTOP)
-            try:
-                fcntl.lockf(successor, fcntl.LOCK_EX)
-            finally:
-                os.kill(daemon_pid, signal.SIGCONT)
-        wait_until(lambda: os.path.exists(root / "lock"))
-        assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
-        holder.get_error("os.close(lock)")
-        holder.run_statements("os.mkdir(f'{root}/new')")
 
 
 def test_expelled_sqlite_client_leaves_the_journal_of_its_successor(cluster):
@@ -424,26 +355,6 @@ def test_expelled_sqlite_client_leaves_the_journal_of_its_successor(cluster):
     with contextlib.closing(sqlite3.connect(cluster.mounts[1] / "db")) as database:
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
         assert database.execute("SELECT count(*) FROM runs WHERE state = 0").fetchall() == [(4000,)]
-
-
-@pytest.mark.sanitizer
-def test_holder_of_a_lost_posix_lock_reads_its_file_only_under_a_new_lock(cluster):
-    """SQLite requests no lock for a second connection if its process has one."""
-    root = cluster.mounts[0]
-    (root / "lock").write_bytes(b"data")
-    read_statement = "assert os.pread(second, 4, 0) == b'data'"
-    with Interpreter(root) as holder:
-        holder.run_statements("lock = os.open(f'{root}/lock', os.O_RDONLY)",
-                              "fcntl.lockf(lock, fcntl.LOCK_SH, 10, 100)")
-        drop_locks_of_first_node(cluster, "expulsion")
-        holder.run_statements("second = os.open(f'{root}/lock', os.O_RDONLY)")
-        assert holder.get_error(read_statement) == errno.EIO
-        assert (root / "lock").read_bytes() == b"data"
-        holder.run_statements("fcntl.lockf(second, fcntl.LOCK_SH, 5, 100)")
-        assert holder.get_error(read_statement) == errno.EIO
-        holder.run_statements("fcntl.lockf(second, fcntl.LOCK_SH, 5, 105)", read_statement)
-        holder.get_error("os.close(lock)")
-        holder.run_statements("fcntl.lockf(second, fcntl.LOCK_UN)", read_statement)
 
 
 def test_failed_descriptor_changes_no_attribute(cluster):
@@ -476,37 +387,6 @@ def test_holder_of_a_lost_lock_reads_no_later_version(cluster, statement):
         assert holder.get_error(statement) == errno.EIO
 
 
-@pytest.mark.parametrize(("fault", "family"), [("expulsion", "posix"), ("termination", "flock")])
-def test_only_the_holder_of_a_lost_lock_is_refused_the_read_of_a_changed_file(cluster, fault, family):
-    """The writer changes neither the size nor the name, and keeps its descriptor."""
-    root = cluster.mounts[0]
-    (cluster.mounts[1] / "data").write_bytes(b"old")
-    read_statement = "assert os.pread(data, 3, 0) == %r"
-    with (Interpreter(root) as holder, Interpreter(root) as unrelated,
-          open_on_failing_node(cluster.mounts[1] / "data") as writer):
-        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS[family])
-        drop_locks_of_first_node(cluster, fault)
-        for program in (holder, unrelated):
-            program.run_statements("data = os.open(f'{root}/data', os.O_RDONLY)", read_statement % b"old")
-        for contents in (b"new", b"end"):
-            os.pwrite(writer, contents, 0)
-            unrelated.run_statements(read_statement % contents)
-            assert holder.get_error("os.pread(data, 3, 0)") == errno.EIO
-        holder.run_statements("assert subprocess.call(['cat', f'{root}/data'], stdout=sys.stderr) == 1")
-        holder.get_error("os.close(lock)")
-        wait_until(lambda: holder.get_error(read_statement % b"end") == 0)
-
-
-def test_holder_of_a_lost_lock_reads_a_changed_file_under_a_new_lock(cluster):
-    with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
-        drop_locks_of_first_node(cluster, "expulsion")
-        (cluster.mounts[1] / "lock").write_bytes(b"new")
-        holder.run_statements(OPEN_STATEMENT)
-        assert holder.get_error("os.pread(lock, 3, 0)") == errno.EIO
-        holder.run_statements(LOCK_STATEMENTS["flock"], "assert os.pread(lock, 3, 0) == b'new'")
-
-
 def test_child_of_a_posix_lock_holder_reads_no_later_version_of_the_locked_file(cluster):
     read_statement = "assert subprocess.call(['cat', f'{root}/lock'], stdout=sys.stderr) == %d"
     with Interpreter(cluster.mounts[0]) as holder:
@@ -514,6 +394,52 @@ def test_child_of_a_posix_lock_holder_reads_no_later_version_of_the_locked_file(
         drop_locks_of_first_node(cluster, "expulsion")
         (cluster.mounts[1] / "lock").write_bytes(b"new")
         holder.run_statements(read_statement % 1)
-        assert (cluster.mounts[0] / "lock").read_bytes() == b"new"
         holder.get_error("os.close(lock)")
         holder.run_statements(read_statement % 0)
+
+
+@pytest.mark.parametrize("variant", ["sendfile", "renamed_file"])
+def test_holder_of_a_lost_lock_gets_no_later_version_from_pages_or_a_rename(cluster, variant):
+    path, staged_path = cluster.mounts[1] / "data", cluster.mounts[1] / "staged"
+    path.write_bytes(b"old")
+    staged_path.write_bytes(b"new")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        if variant == "sendfile":
+            path.write_bytes(b"new")
+            statement = "os.sendfile(os.pipe()[1], os.open(f'{root}/data', os.O_RDONLY), 0, 3)"
+        else:
+            staged_path.rename(path)
+            statement = "open(f'{root}/data').read()"
+        assert holder.get_error(statement) == errno.EIO
+
+
+def test_holder_of_a_lost_lock_reads_no_later_version_beside_a_lock_of_another_process(cluster):
+    local, remote = cluster.get_paths("data")
+    remote.write_bytes(b"old")
+    with Interpreter(cluster.mounts[0]) as holder, open_descriptor(local, os.O_RDONLY) as descriptor:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"],
+                              "data = os.open(f'{root}/data', os.O_RDONLY)")
+        drop_locks_of_first_node(cluster, "expulsion")
+        remote.write_bytes(b"new")
+        with expect_error(errno.EIO):
+            fcntl.lockf(descriptor, fcntl.LOCK_SH)
+        assert holder.get_error("os.pread(data, 3, 0)") == errno.EIO
+
+
+@pytest.mark.parametrize("statement", ["os.sendfile(os.pipe()[1], data, 0, 3)", "os.pread(data, 3, 0)"],
+                         ids=["sendfile", "read"])
+def test_read_that_waits_during_the_loss_of_a_lock_fails(cluster, statement):
+    (cluster.mounts[1] / "data").write_bytes(b"old")
+    with Interpreter(cluster.mounts[0]) as holder, open_descriptor(cluster.mounts[1] / "lock") as successor:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"],
+                              "data = os.open(f'{root}/data', os.O_RDONLY)")
+        cluster.pause("node-0")
+        try:
+            print(statement, file=holder.process.stdin, flush=True)
+            fcntl.flock(successor, fcntl.LOCK_EX)
+            (cluster.mounts[1] / "data").write_bytes(b"new")
+        finally:
+            cluster.resume("node-0")
+        assert int(holder.process.stdout.readline()) == errno.EIO

@@ -1,23 +1,17 @@
-"""Helpers that test_lost_locks.py shares with other test modules."""
+"""Programs that hold locks, and the faults that take those locks away."""
 
 import contextlib
-import errno
 import fcntl
+import json
 import os
-import socket
-import struct
 import subprocess
 import sys
+import time
 
-import pytest
-from harness import list_children, make_command, wait_until
-from system_calls import open_on_failing_node
+from harness import list_children, make_command, open_descriptor, run_gyrefs, wait_until
+from known_issue_support import is_successful
+from system_calls import call_fcntl_lock, open_on_failing_node
 
-PROC_PID_INIT_INO = 0xEFFFFFFC
-NETLINK_CONNECTOR = 11
-NLMSG_DONE = 3
-CN_IDX_PROC = CN_VAL_PROC = 1
-PROC_CN_MCAST_LISTEN, PROC_CN_MCAST_IGNORE = 1, 2
 # Evaluates each line of its input, and prints the errno value or 0.
 INTERPRETER_PROGRAM = """
 import errno, fcntl, os, sqlite3, struct, subprocess, sys
@@ -47,6 +41,30 @@ LOCK_STATEMENTS = {"posix": "fcntl.lockf(lock, fcntl.LOCK_EX)", "ofd": "lock_des
 OPEN_STATEMENT = "lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)"
 START_DAEMON_STATEMENT = "daemon = subprocess.Popen(command, stdout=sys.stderr)"
 DAEMONIZE_STATEMENT = "if os.fork(): os._exit(0)"
+MKDIR_STATEMENT = "os.mkdir(f'{root}/directory')"
+# Python's mmap module would keep a duplicate of the descriptor.
+MAP_STATEMENT = ("import ctypes, mmap; "
+                 "ctypes.CDLL(None).mmap(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, lock, 0)")
+# After `continue_in_child`, descendants evaluate the statements of an Interpreter. The parent keeps its
+# descriptors until they have exited. `fork_with_id` replaces the wait for a wraparound of the process ids.
+FORK_PROGRAM = """
+import ctypes, signal
+read_end, write_end = os.pipe()
+def continue_in_child(fork_result):
+    if fork_result:
+        os.close(write_end)
+        os.wait()
+        os.read(read_end, 1)
+        os._exit(0)
+def fork_with_id(process_id):
+    SYS_CLONE3 = 435
+    set_tid = ctypes.c_int(process_id)
+    arguments = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(set_tid), 1)
+    result = ctypes.PyDLL(None, use_errno=True).syscall(SYS_CLONE3, arguments, ctypes.sizeof(arguments))
+    if result < 0:
+        raise OSError(ctypes.get_errno(), f"clone3 failed with set_tid={process_id}")
+    return result
+"""
 
 
 class Interpreter(contextlib.AbstractContextManager):
@@ -65,49 +83,50 @@ class Interpreter(contextlib.AbstractContextManager):
         assert [self.get_error(statement) for statement in statements] == [0] * len(statements)
 
 
-def skip_without_process_connector():
-    """Skips the test unless the kernel reports a fork to this process, with the id that it knows."""
-    if os.stat("/proc/self/ns/pid").st_ino != PROC_PID_INIT_INO:
-        pytest.skip("the process connector needs the initial PID namespace")
-    # A nlmsghdr and a cn_msg, which precede the operation.
-    header = struct.pack("=IH10xII8xH2x", 40, NLMSG_DONE, CN_IDX_PROC, CN_VAL_PROC, 4)
+def acquire_and_release_locks(path):
+    """Takes each kind of lock on `path` that no running node holds."""
+    with open_descriptor(path) as descriptor:
+        for set_lock in (lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB),
+                         lambda: call_fcntl_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_WRLCK)):
+            # The lock server of `path` may learn of a recovery later than the other managers.
+            deadline = time.monotonic() + 1
+            wait_until(lambda: is_successful(set_lock) or time.monotonic() > deadline)
+
+
+def list_member_names(cluster):
+    report = json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
+    return [member["name"] for member in report["members"]]
+
+
+@contextlib.contextmanager
+def pause_until_recovered(cluster):
+    """Enters the block after the recovery of the paused node-0. Afterwards, waits until it has rejoined."""
+    cluster.pause("node-0")
     try:
-        with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_CONNECTOR) as connector:
-            connector.bind((0, CN_IDX_PROC))
-            connector.send(header + struct.pack("I", PROC_CN_MCAST_LISTEN))
-            subprocess.run(["true"], check=True)
-            connector.send(header + struct.pack("I", PROC_CN_MCAST_IGNORE))
-            connector.recv(1, socket.MSG_DONTWAIT)
-    except OSError as error:
-        if error.errno != errno.ENOBUFS:
-            pytest.skip(f"the process connector is not available: {error}")
+        wait_until(lambda: "node-0" not in list_member_names(cluster))
+        yield
+    finally:
+        cluster.resume("node-0")
+    wait_until(lambda: "node-0" in list_member_names(cluster))
 
 
 def drop_locks_of_first_node(cluster, fault):
+    """In an expulsion, node-1 takes the locks of the files in the root directory, so none is reclaimed."""
     if fault == "expulsion":
         with open_on_failing_node(cluster.mounts[0] / "probe") as holder, \
                 open_on_failing_node(cluster.mounts[1] / "probe") as waiter:
-            fcntl.flock(holder, fcntl.LOCK_EX)
+            os.pwrite(holder, b"0", 0)
             cluster.pause("node-0")
-            fcntl.flock(waiter, fcntl.LOCK_EX)
+            # The write token moves when node-0 is recovered.
+            os.pwrite(waiter, b"1", 0)
+            for entry in os.scandir(cluster.mounts[1]):
+                if entry.is_file(follow_symlinks=False):
+                    acquire_and_release_locks(entry.path)
             cluster.resume("node-0")
             wait_until(lambda: os.path.exists(cluster.mounts[0] / "probe"))
     else:
         cluster.kill("node-0") if fault == "kill" else cluster.terminate("node-0")
         cluster.start("node-0")
-
-
-def lock_after_starting_job(holder, family):
-    # The start times in /proc have a resolution of 10 ms.
-    holder.run_statements("earlier_job = start_orphan()", "os.system('sleep 0.02')", OPEN_STATEMENT,
-                          LOCK_STATEMENTS[family])
-
-
-@contextlib.contextmanager
-def start_programs_in_one_group(root):
-    with (Interpreter(root, preexec_fn=os.setpgrp) as first,
-          Interpreter(root, preexec_fn=lambda: os.setpgid(0, first.process.pid)) as second):
-        yield first, second
 
 
 @contextlib.contextmanager
@@ -124,5 +143,5 @@ def mount_in_container(cluster, unshare_option):
         wait_until(lambda: container.get_error("os.stat(f'{root}/lock')") == 0)
         [init_pid] = list_children(container.process.pid, "")
         prefix = ["nsenter", "--mount", "--target", str(init_pid)]
-        yield container, lambda options=("--pid", "setsid"): Interpreter(root, [*prefix, *options])
+        yield container, lambda: Interpreter(root, [*prefix, "--pid", "setsid"])
         container.run_statements("daemon.terminate()", "assert daemon.wait() == 0")

@@ -1,0 +1,266 @@
+#include "fuse/lock_holders/holder_search.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <spdlog/fmt/fmt.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <set>
+
+#include "runtime/linux/descriptor_table.h"
+#include "runtime/linux/proc_directory.h"
+#include "runtime/linux/raw_calls.h"
+
+namespace gyrefs::fuse {
+namespace {
+
+constexpr uint32_t kInitProcessId = 1;
+
+struct ProcessRecord {
+  ProcessIdentity identity;
+  uint32_t parent_id = 0;
+  std::string name;
+};
+
+// The paths of the locked files that a process uses.
+struct UsedFiles {
+  std::map<FileIdentity, std::string> open_files;
+  std::map<FileIdentity, std::string> mapped_files;
+};
+
+// Any other error, such as ENOMEM, could hide a holder, so it fails the search.
+Status ignore_hidden_process(const Status& status) {
+  for (const int error_number : {ENOENT, ESRCH, EACCES, EPERM}) {
+    if (has_error(status, error_number)) return {};
+  }
+  return status;
+}
+
+// Fails with ESRCH for a zombie without other threads.
+Result<ProcessRecord> read_process_record(const CallerThread& observer, uint32_t process_id) {
+  // The indexes in /proc/PID/stat after the command name.
+  constexpr size_t kParentIndex = 1;
+  constexpr size_t kThreadCountIndex = 17;
+  constexpr size_t kStartTimeIndex = 19;
+  ASSIGN_OR_RETURN(const std::string text,
+                   observer.get_other_thread(process_id, IdNamespace::kDaemon).read_file("stat"));
+  const size_t name_begin = text.find('(') + 1;
+  const size_t name_end = text.rfind(')');
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(name_end + 1), ' ', absl::SkipEmpty());
+  ProcessRecord record{.name = text.substr(name_begin, name_end - name_begin)};
+  int64_t start_ticks = 0;
+  if (fields.size() <= kStartTimeIndex || !absl::SimpleAtoi(fields[kParentIndex], &record.parent_id) ||
+      !absl::SimpleAtoi(fields[kStartTimeIndex], &start_ticks)) {
+    return make_error(EPROTO, "unknown format of /proc/PID/stat");
+  }
+  // A process that is being removed has the thread count 0.
+  const bool has_other_threads = fields[kThreadCountIndex] != "0" && fields[kThreadCountIndex] != "1";
+  if ((fields.front() == "Z" || fields.front() == "X") && !has_other_threads) return make_error(ESRCH);
+  record.identity = {process_id, TimePoint(Duration(1s) / sysconf(_SC_CLK_TCK) * start_ticks)};
+  return record;
+}
+
+// A success shows that everything that was read under process.id since its record belongs to `process`.
+Status verify_identity(const CallerThread& observer, ProcessIdentity process) {
+  ASSIGN_OR_RETURN(const ProcessRecord record, read_process_record(observer, process.id));
+  return record.identity == process ? Status() : make_error(ESRCH);
+}
+
+// Returns false if `thread` has no descriptor at all.
+Result<bool> read_open_files(const CallerThread& thread, const std::set<FileIdentity>& files,
+                             UsedFiles& used) {
+  ASSIGN_OR_RETURN(const std::vector<int> descriptors, list_numbered_entries(thread.get_file_path("fd")));
+  for (const int descriptor : descriptors) {
+    const std::string link_path = thread.get_file_path(fmt::format("fd/{}", descriptor));
+    const Result<FileIdentity> file = get_file_identity(AT_FDCWD, link_path);
+    if (!file.ok() || !files.contains(*file)) continue;
+    // The link of an O_PATH descriptor, which cannot have a lock, has no permissions.
+    struct stat status{};
+    if (lstat(link_path.c_str(), &status) != 0 || (status.st_mode & S_IRWXU) == 0) continue;
+    std::error_code error;
+    used.open_files.emplace(*file, std::filesystem::read_symlink(link_path, error));
+  }
+  return !descriptors.empty();
+}
+
+// Returns false if `thread` has no mapping at all.
+Result<bool> read_mapped_files(const CallerThread& thread, const std::set<FileIdentity>& files,
+                               UsedFiles& used) {
+  ASSIGN_OR_RETURN(const std::string text, thread.read_file("maps"));
+  for (const auto line : absl::StrSplit(text, '\n')) {
+    // The address range, the permissions, the offset, the device, the inode and the path.
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 5));
+    if (fields.size() < 6) continue;
+    const std::pair<std::string, std::string> device = absl::StrSplit(fields[3], ':');
+    uint32_t major_number = 0;
+    uint32_t minor_number = 0;
+    FileIdentity file;
+    if (!absl::SimpleHexAtoi(device.first, &major_number) ||
+        !absl::SimpleHexAtoi(device.second, &minor_number) || !absl::SimpleAtoi(fields[4], &file.inode))
+      continue;
+    file.device = makedev(major_number, minor_number);
+    if (files.contains(file)) used.mapped_files.emplace(file, absl::StripLeadingAsciiWhitespace(fields[5]));
+  }
+  return !text.empty();
+}
+
+Result<bool> read_thread_files(const CallerThread& thread, const std::set<FileIdentity>& files,
+                               UsedFiles& used) {
+  ASSIGN_OR_RETURN(const bool has_descriptors, read_open_files(thread, files, used));
+  ASSIGN_OR_RETURN(const bool has_mappings, read_mapped_files(thread, files, used));
+  return has_descriptors || has_mappings;
+}
+
+// A main thread that has exited shows no files, so the next thread is read then.
+Result<UsedFiles> read_used_files(const CallerThread& observer, ProcessIdentity process,
+                                  const std::set<FileIdentity>& files) {
+  ASSIGN_OR_RETURN(const std::vector<int> thread_ids,
+                   list_numbered_entries(fmt::format("{}/{}/task", get_proc_directory(), process.id)));
+  UsedFiles used;
+  for (const int thread_id : thread_ids) {
+    const Result<bool> is_running =
+        read_thread_files(observer.get_other_thread(thread_id, IdNamespace::kDaemon), files, used);
+    RETURN_IF_ERROR(ignore_hidden_process(is_running.status()));
+    if (is_running.value_or(false)) break;
+  }
+  if (!used.open_files.empty() || !used.mapped_files.empty())
+    RETURN_IF_ERROR(verify_identity(observer, process));
+  return used;
+}
+
+class ProcessTree {
+ public:
+  explicit ProcessTree(const CallerThread& observer) : observer_(observer) {}
+
+  Status read_processes() {
+    ASSIGN_OR_RETURN(const std::vector<int> process_ids, list_numbered_entries(get_proc_directory()));
+    for (const int process_id : process_ids) {
+      Result<ProcessRecord> record = read_process_record(observer_, process_id);
+      RETURN_IF_ERROR(ignore_hidden_process(record.status()));
+      if (!record.ok()) continue;
+      child_ids_.emplace(record->parent_id, process_id);
+      records_.emplace(process_id, *std::move(record));
+    }
+    if (const auto daemon = records_.find(getpid()); daemon != records_.end()) {
+      for (const FoundProcess& process : list_subtree({.identity = daemon->second.identity}))
+        records_.erase(process.identity.id);
+    }
+    records_.erase(kInitProcessId);
+    return {};
+  }
+
+  const std::map<uint32_t, ProcessRecord>& get_records() const { return records_; }
+
+  // Returns `root` and its descendants, with the file_path of `root`. Returns nothing if `root` has exited.
+  std::vector<FoundProcess> list_subtree(const FoundProcess& root) const {
+    const auto root_record = records_.find(root.identity.id);
+    if (root_record == records_.end() || root_record->second.identity != root.identity) return {};
+    std::vector<FoundProcess> processes{root};
+    std::set<uint32_t> listed_ids{root.identity.id};
+    for (size_t index = 0; index < processes.size(); ++index) {
+      const ProcessIdentity parent = processes[index].identity;
+      auto [child_id, end] = child_ids_.equal_range(parent.id);
+      if (child_id == end || !verify_identity(observer_, parent).ok()) continue;
+      for (; child_id != end; ++child_id) {
+        const auto child = records_.find(child_id->second);
+        if (child != records_.end() && child->second.identity.start_time >= parent.start_time &&
+            listed_ids.insert(child->first).second)
+          processes.push_back({child->second.identity, child->second.name, root.file_path});
+      }
+    }
+    return processes;
+  }
+
+ private:
+  const CallerThread& observer_;
+  // By process id.
+  std::map<uint32_t, ProcessRecord> records_;
+  // By the id of the parent.
+  std::multimap<uint32_t, uint32_t> child_ids_;
+};
+
+bool is_locker(ProcessIdentity process, const LockHolder& lock) {
+  return process.id == lock.process_id && process.start_time <= lock.grant_time;
+}
+
+// Returns null unless `process`, which has the files `used`, may have `lock`.
+const std::string* find_locked_path(ProcessIdentity process, const UsedFiles& used, const LockHolder& lock) {
+  if (lock.is_process_lock != 0 && !is_locker(process, lock)) return nullptr;
+  if (const auto file = used.open_files.find(lock.file); file != used.open_files.end()) return &file->second;
+  const auto mapping = used.mapped_files.find(lock.file);
+  return lock.is_process_lock == 0 && mapping != used.mapped_files.end() ? &mapping->second : nullptr;
+}
+
+Result<HolderSearchResult> search_processes(const CallerThread& observer,
+                                            const std::map<uint64_t, LockHolder>& locks,
+                                            const std::vector<FoundProcess>& signalled_processes) {
+  ProcessTree tree(observer);
+  RETURN_IF_ERROR(tree.read_processes());
+  std::set<FileIdentity> files;
+  for (const auto& [key, lock] : locks) files.insert(lock.file);
+  std::multimap<uint64_t, FoundProcess> holders;
+  for (const auto& [process_id, record] : tree.get_records()) {
+    const auto may_have_lock = [process = record.identity](const auto& entry) {
+      return entry.second.is_process_lock == 0 || is_locker(process, entry.second);
+    };
+    if (std::ranges::none_of(locks, may_have_lock)) continue;
+    const Result<UsedFiles> used = read_used_files(observer, record.identity, files);
+    RETURN_IF_ERROR(ignore_hidden_process(used.status()));
+    if (!used.ok() || (used->open_files.empty() && used->mapped_files.empty())) continue;
+    for (const auto& [key, lock] : locks) {
+      if (const std::string* const path = find_locked_path(record.identity, *used, lock))
+        holders.emplace(key, FoundProcess{record.identity, record.name, *path});
+    }
+  }
+  HolderSearchResult result;
+  for (const auto& [key, holder] : holders) {
+    const LockHolder& lock = locks.at(key);
+    // This read follows the search, so an equal id shows that no other mount has had the device number.
+    const uint64_t superblock_id = read_superblock_id(lock.file.device);
+    const bool is_mount_known = superblock_id != 0 && lock.superblock_id != 0;
+    if (is_mount_known && superblock_id != lock.superblock_id) continue;
+    FoundHolders& found = result.locks.try_emplace(key, FoundHolders{.first_holder = holder}).first->second;
+    if (is_mount_known || is_locker(holder.identity, lock))
+      std::ranges::move(tree.list_subtree(holder), std::back_inserter(found.targets));
+  }
+  for (const FoundProcess& process : signalled_processes)
+    std::ranges::move(tree.list_subtree(process), std::back_inserter(result.survivors));
+  return result;
+}
+
+}  // namespace
+
+// Each FUSE superblock registers a backing device, and sysfs gives each new entry a new inode number.
+uint64_t read_superblock_id(uint64_t device) {
+  struct stat status{};
+  const std::string path = fmt::format("/sys/class/bdi/{}:{}", major(device), minor(device));
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+Result<HolderSearchResult> find_holders(const CallerThread& observer,
+                                        const std::map<uint64_t, LockHolder>& locks,
+                                        const std::vector<FoundProcess>& signalled_processes) {
+  ASSIGN_OR_RETURN(HolderSearchResult result, search_processes(observer, locks, signalled_processes));
+  if (result.locks.size() == locks.size()) return result;
+  // One pass can miss a descriptor that a parent passes to a new child before it exits.
+  return search_processes(observer, locks, result.survivors);
+}
+
+// The descriptor of /proc/PID is a pidfd, so it names the process whose identity is verified after the open.
+Status send_signal(const CallerThread& observer, ProcessIdentity process, int signal_number) {
+  const int pidfd = open_raw(fmt::format("{}/{}", get_proc_directory(), process.id).c_str(), O_DIRECTORY);
+  if (pidfd < 0) return make_error(errno == ENOENT ? ESRCH : errno);
+  const absl::Cleanup close_pidfd = [pidfd] { close_raw(pidfd); };
+  const Status status = verify_identity(observer, process);
+  if (!status.ok()) return has_error(status, ENOENT) ? make_error(ESRCH) : status;
+  return syscall(SYS_pidfd_send_signal, pidfd, signal_number, nullptr, 0) == 0 ? Status() : make_error(errno);
+}
+
+}  // namespace gyrefs::fuse

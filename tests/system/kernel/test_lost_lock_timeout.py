@@ -1,0 +1,119 @@
+"""After lost_lock_timeout, the daemon terminates the holders of lost locks, and no other process."""
+
+import contextlib
+import errno
+import os
+import select
+import signal
+import time
+
+import pytest
+from harness import find_agent_launcher_of, wait_until
+from lost_locks_support import (LOCK_STATEMENTS, MAP_STATEMENT, MKDIR_STATEMENT, OPEN_STATEMENT, Interpreter,
+                                drop_locks_of_first_node)
+
+TIMEOUT_SECONDS = 2
+# The first child prints the id of its own child. Neither has the locked descriptor.
+START_DESCENDANTS_STATEMENT = (
+    "child = subprocess.Popen(['sh', '-c', 'sleep 600 & echo $!; wait'], stdout=subprocess.PIPE, "
+    "start_new_session=True); print(child.pid, int(child.stdout.readline()), flush=True)")
+# The handler closes the lock, and then tries a change until SIGKILL arrives.
+CLEANUP_PROGRAM = """
+import contextlib, signal, time
+def clean_up(*_):
+    with contextlib.suppress(OSError):
+        os.close(lock)
+    print("closed", flush=True)
+    while True:
+        with contextlib.suppress(OSError):
+            os.unlink(f"{root}/journal")
+        time.sleep(0.05)
+signal.signal(signal.SIGTERM, clean_up)
+"""
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=3, lost_lock_timeout=f"{TIMEOUT_SECONDS}s")
+
+
+def list_helper_ids(cluster):
+    return [cluster.find_supervisor("node-0"), find_agent_launcher_of(cluster.pids["node-0"])]
+
+
+def has_exited(pidfd):
+    return bool(select.select([pidfd], [], [], 0)[0])
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize(("fault", "family"), [("expulsion", "flock"), ("expulsion", "posix"),
+                                               ("kill", "ofd"), ("termination", "posix")])
+def test_only_the_holder_and_its_descendants_are_terminated(cluster, fault, family):
+    root = cluster.mounts[0]
+    with contextlib.ExitStack() as stack:
+        holder, other_user = (stack.enter_context(Interpreter(root)) for _ in range(2))
+        other_mount_user = stack.enter_context(Interpreter(cluster.mounts[2]))
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS[family])
+        print(START_DESCENDANTS_STATEMENT, file=holder.process.stdin, flush=True)
+        descendant_ids = [int(word) for word in holder.process.stdout.readline().split()]
+        pidfds = [os.pidfd_open(process_id) for process_id in descendant_ids]
+        for pidfd in pidfds:
+            stack.callback(os.close, pidfd)
+        other_user.run_statements("os.open(f'{root}/other', os.O_RDWR | os.O_CREAT)",
+                                  "os.open(f'{root}/lock', os.O_PATH)")
+        if family == "posix":
+            other_user.run_statements(OPEN_STATEMENT)
+        other_mount_user.run_statements(OPEN_STATEMENT, MAP_STATEMENT)
+        drop_locks_of_first_node(cluster, fault)
+        helper_ids = list_helper_ids(cluster)
+
+        assert holder.process.wait(60) == -signal.SIGTERM
+        wait_until(lambda: all(has_exited(pidfd) for pidfd in pidfds))
+        other_user.run_statements(MKDIR_STATEMENT)
+        other_mount_user.run_statements("os.write(lock, b'data')")
+        assert helper_ids == list_helper_ids(cluster)
+        wait_until(lambda: cluster.get_stats(0).get("lost_lock_signal_count", 0) > 0)
+        assert cluster.get_stats(0)["lost_lock_signal_count"] <= 3
+        wait_until(lambda: any(f"sent SIGTERM to process {holder.process.pid} " in line and "/lock " in line
+                               for line in cluster.read_logs()["node-0"].splitlines()))
+
+
+@pytest.mark.parametrize("fault", ["expulsion", "kill"])
+def test_holder_with_only_a_mapping_is_terminated(cluster, fault):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"], MAP_STATEMENT, "os.close(lock)")
+        drop_locks_of_first_node(cluster, fault)
+        assert holder.process.wait(60) == -signal.SIGTERM
+    (cluster.mounts[0] / "directory").mkdir()
+
+
+@pytest.mark.parametrize("fault", ["expulsion", "kill"])
+def test_mount_stays_stopped_until_a_signalled_process_has_exited(cluster, fault):
+    (cluster.mounts[1] / "journal").touch()
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"], f"exec({CLEANUP_PROGRAM!r})")
+        drop_locks_of_first_node(cluster, fault)
+        assert holder.process.stdout.readline() == "closed\n"
+        assert holder.process.wait(60) == -signal.SIGKILL
+    assert (cluster.mounts[1] / "journal").exists()
+    (cluster.mounts[0] / "directory").mkdir()
+
+
+def test_process_that_has_released_its_lost_lock_is_not_terminated(make_cluster):
+    cluster = make_cluster(nodes=2, lost_lock_timeout="8s")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        assert holder.get_error("fcntl.flock(lock, fcntl.LOCK_UN)") == errno.EIO
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        time.sleep(11)
+        holder.run_statements("os.write(lock, b'data')")
+
+
+def test_timeout_of_zero_terminates_no_process(make_cluster):
+    cluster = make_cluster(nodes=2, lost_lock_timeout="0s")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "kill")
+        time.sleep(3)
+        assert holder.get_error(MKDIR_STATEMENT) == errno.EIO
