@@ -116,6 +116,10 @@ struct Config {
   // Number of nodes that share a relay.
   uint64_t append_group_size = 64;
   bool use_direct_io = true;
+  // A change sets a file's time back if that leads the node's clock by more than this.
+  Duration max_clock_skew = 1s;
+  // Cleared by the mount option noatime. No key of the file sets it.
+  bool updates_access_times = true;
   // A node stops watching a file that grows frequently, so that O_RDWR writers wait for no size announcement
   // and reach the rate of O_WRONLY. It is off because a few calls then see a marker in place of the size
   // (docs/compatibility.md). Set it where many nodes extend one file (journal/size-marker.md).

@@ -71,6 +71,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"append_relay_threshold"},
     {"append_group_size"},
     {"use_direct_io"},
+    {"max_clock_skew"},
     {"use_size_marker"},
     {"token_policy"},
 });

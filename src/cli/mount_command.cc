@@ -29,6 +29,7 @@ struct MountOptions {
   std::string listen_address;
   std::optional<uint64_t> startup_timeout_microseconds;
   bool detaches_when_ready = false;
+  bool updates_access_times = true;
 };
 
 // Until mount.gyrefs has exited, autofs blocks every process outside the automounter's process group that
@@ -120,7 +121,8 @@ Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startu
 }
 
 Status run_node(const MountOptions& options) {
-  ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
+  ASSIGN_OR_RETURN(Config config, load_config(options.config_path));
+  config.updates_access_times = options.updates_access_times;
   // At boot, the names of the managers and the routes to them may appear later.
   if (!options.startup_timeout_microseconds || !options.listen_address.empty())
     RETURN_IF_ERROR(select_listen_address(options, config).status());
@@ -179,6 +181,7 @@ void add_mount_command(CLI::App& parent) {
                   "notify systemd after this time at the latest")
       ->transform(make_microseconds_transform())
       ->type_name("DURATION");
+  command.add_flag("!--noatime", options->updates_access_times, "Reads on this node update no access time");
   // For mount.gyrefs only.
   command.add_flag("--detach-when-ready", options->detaches_when_ready)->group("");
   set_action(command, [options] { return run_node(*options); });

@@ -47,7 +47,7 @@ struct HelperOptions {
 
 // Returns whether `option` is meant for mount(8) or systemd, or describes what every mount does anyway.
 bool is_ignored_option(const std::string& option) {
-  static const std::set<std::string> ignored_options{"auto",   "defaults", "noatime",  "noauto", "nodev",
+  static const std::set<std::string> ignored_options{"auto",   "defaults", "noauto",   "nodev",
                                                      "nofail", "nosuid",   "relatime", "rw"};
   return option.empty() || option.starts_with("x-") || ignored_options.contains(option);
 }
@@ -71,11 +71,13 @@ Result<HelperOptions> parse_options(const HelperArguments& arguments) {
       ASSIGN_OR_RETURN(options.timeout, parse_duration(value));
     } else if (option == "_netdev") {
       options.waits_in_background = true;
+    } else if (option == "noatime") {
+      options.daemon_arguments.emplace_back("--noatime");
     } else if (key == "name" || key == "listen") {
       options.daemon_arguments.insert(options.daemon_arguments.end(), {"--" + key, value});
     } else if (!is_ignored_option(option) && (!arguments.is_sloppy || is_refused_option(option))) {
       return make_error(EINVAL, fmt::format(R"(unsupported option "{}"; the options are config=, name=, )"
-                                            "listen=, log= and timeout=",
+                                            "listen=, log=, timeout= and noatime",
                                             option));
     }
   }

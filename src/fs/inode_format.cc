@@ -24,6 +24,11 @@ enum PackedField : uint8_t {
   kPackedFieldCount,
 };
 
+// Returns an upper bound of the blocks of kSeekBlockSize bytes that contain data.
+uint64_t get_max_data_block_count(const proto::Inode& record) {
+  return record.has_touched_block_count() ? record.touched_block_count() : record.allocated_bytes();
+}
+
 }  // namespace
 
 std::string serialize_inode(proto::Inode record) {
@@ -93,6 +98,7 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .device = record.device(),
           .size = record.size(),
           .allocated_bytes = std::min(record.allocated_bytes(), record.size()) + record.preallocated_bytes(),
+          .has_hole = get_max_data_block_count(record) < record.size() / kSeekBlockSize,
           .access_time = record.access_time(),
           .modification_time = record.modification_time(),
           .change_time = record.change_time(),
@@ -108,21 +114,45 @@ void set_permissions(proto::Inode& record, Permissions permissions) {
   record.set_group_id(permissions.group_id);
 }
 
-WallTime get_next_time(const proto::Inode& record, WallTime now) {
-  return std::max(now, record.change_time() + 1);
+uint64_t count_touched_blocks(Range range) {
+  return divide_rounding_up(range.end, kSeekBlockSize) - range.begin / kSeekBlockSize;
 }
 
-void record_change(proto::Inode& record, WallTime time) {
-  record.set_change_time(std::max(record.change_time(), time));
+void add_dirty_allocation(proto::Inode& record, const proto::DirtyState& dirty) {
+  record.set_touched_block_count(get_max_data_block_count(record) + dirty.touched_block_count());
+  record.set_allocated_bytes(record.allocated_bytes() + dirty.byte_count());
 }
 
-void record_modification(proto::Inode& record, WallTime time, uint64_t minimum_size) {
+FileTime get_change_time(const proto::Inode& record) {
+  return {record.change_step_count(), record.change_time()};
+}
+
+FileTime get_next_time(const proto::Inode& record, ClockReading clock) {
+  return get_change_time(record).get_successor().advance_to(clock);
+}
+
+void record_change(proto::Inode& record, FileTime time) {
+  if (time < get_change_time(record)) return;
+  record.set_change_step_count(time.step_count);
+  record.set_change_time(time.wall_time);
+}
+
+void record_change(proto::Inode& record, ClockReading clock) {
+  record_change(record, get_change_time(record).advance_to(clock));
+}
+
+void record_modification(proto::Inode& record, FileTime time, uint64_t minimum_size) {
   record.set_size(std::max(record.size(), minimum_size));
-  if (time == 0) return;
-  if (record.has_explicit_time()) time = std::max(time, record.explicit_change_time() + 1);
-  if (record.has_explicit_time() || record.modification_time() < time) record.set_modification_time(time);
+  if (time == FileTime()) return;
+  const uint64_t step_count = record.modification_step_count();
+  if (record.has_explicit_time())
+    time = std::max(time, FileTime{step_count, record.explicit_change_time()}.get_successor());
+  if (record.has_explicit_time() || FileTime{step_count, record.modification_time()} < time) {
+    record.set_modification_step_count(time.step_count);
+    record.set_modification_time(time.wall_time);
+  }
   record.set_has_explicit_time(false);
-  if (time != record.replaced_time()) record.clear_replaced_time();
+  if (time.wall_time != record.replaced_time()) record.clear_replaced_time();
   record_change(record, time);
 }
 

@@ -3,10 +3,13 @@
 #include <string>
 
 #include "base/key_encoding.h"
+#include "base/range.h"
 #include "base/result.h"
 #include "fs/credentials.h"
+#include "fs/file_time.h"
 #include "fs/types.h"
 #include "proto/fs_format.pb.h"
+#include "proto/size.pb.h"
 
 namespace gyrefs::fs {
 
@@ -53,11 +56,18 @@ Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::stri
 
 Attributes make_attributes(InodeId inode, const proto::Inode& record);
 void set_permissions(proto::Inode& record, Permissions permissions);
-// Returns the time for a change that the metanode executes: `now`, unless a faster clock has passed that.
-WallTime get_next_time(const proto::Inode& record, WallTime now);
+// Counts the blocks of kSeekBlockSize bytes that `range` overlaps.
+uint64_t count_touched_blocks(Range range);
+// Adds the mappings of dirty writes to a copy of the record that is not stored.
+void add_dirty_allocation(proto::Inode& record, const proto::DirtyState& dirty);
+
+FileTime get_change_time(const proto::Inode& record);
+// Returns the time for a change that the metanode executes, which is above the change time of `record`.
+FileTime get_next_time(const proto::Inode& record, ClockReading clock);
 // Advances the change time to `time`.
-void record_change(proto::Inode& record, WallTime time);
-// Applies the size and time of a change of the contents. A `time` of 0 leaves the times unchanged.
-void record_modification(proto::Inode& record, WallTime time, uint64_t minimum_size = 0);
+void record_change(proto::Inode& record, FileTime time);
+void record_change(proto::Inode& record, ClockReading clock);
+// Applies the size and time of a change of the contents. A default `time` leaves the times unchanged.
+void record_modification(proto::Inode& record, FileTime time, uint64_t minimum_size = 0);
 
 }  // namespace gyrefs::fs

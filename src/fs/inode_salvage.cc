@@ -63,6 +63,7 @@ void SalvagePlanner::add_mapping(const std::string& key, const std::string& valu
   check_gap({mapped_end_, mapping->offset()});
   mapped_end_ = mapping->offset() + mapping->length();
   mapped_bytes_ += mapping->length();
+  touched_block_count_ += count_touched_blocks({mapping->offset(), mapped_end_});
 }
 
 void SalvagePlanner::add_preallocation(const std::string& key, const std::string& value) {
@@ -153,7 +154,12 @@ SalvagePlan SalvagePlanner::finish_plan() && {
   if (mapped_bytes_ != record.allocated_bytes() && lost_keys_.empty()) {
     plan_.problems.push_back(
         fmt::format("allocated_bytes is {}, but {} are mapped", record.allocated_bytes(), mapped_bytes_));
+  } else if (record.has_touched_block_count() && touched_block_count_ != record.touched_block_count() &&
+             lost_keys_.empty()) {
+    plan_.problems.push_back(fmt::format("touched_block_count is {}, but the mappings touch {} blocks",
+                                         record.touched_block_count(), touched_block_count_));
   }
+  if (record.has_touched_block_count()) record.set_touched_block_count(touched_block_count_);
   record.set_allocated_bytes(mapped_bytes_);
   if (preallocated_bytes_ != record.preallocated_bytes() && lost_keys_.empty()) {
     plan_.problems.push_back(fmt::format("preallocated_bytes is {}, but {} are preallocated",

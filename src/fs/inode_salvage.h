@@ -52,6 +52,7 @@ class SalvagePlanner {
   uint64_t mapped_end_ = 0;
   uint64_t mapped_bytes_ = 0;
   uint64_t preallocated_end_ = 0;
+  uint64_t touched_block_count_ = 0;
   uint64_t preallocated_bytes_ = 0;
   // The two indexes of a directory. Each record has its name.
   std::map<std::string, proto::DirectoryRecord> entry_by_name_;

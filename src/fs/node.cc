@@ -79,6 +79,11 @@ Task<> Node::wait_until_ready() {
   while (!is_shut_down_ && !(co_await run(get_root)).ok()) co_await backoff.wait_for_retry();
 }
 
+void Node::record_access(InodeId inode) {
+  if (instance_ != nullptr && environment_.config.updates_access_times)
+    instance_->get_access_recorder().record_access(inode);
+}
+
 Task<> Node::shut_down() {
   is_shut_down_ = true;
   instance_changed_.notify_all();

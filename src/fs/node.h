@@ -37,6 +37,8 @@ class Node {
   uint64_t get_join_id() const;
   // Waits until the node has joined and the root directory exists.
   Task<> wait_until_ready();
+  // Called after a read of `inode`. Updates its access time in the background if that is outdated.
+  void record_access(InodeId inode);
   // Hands over every role, and leaves the cluster. Bounded in time. Later operations fail with EIO.
   Task<> shut_down();
 

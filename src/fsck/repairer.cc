@@ -94,7 +94,7 @@ class Repairer {
     // The next stage corrects the link count, which must not reach 0 meanwhile.
     const uint32_t link_count = directory.record.link_count();
     fs::remove_entry(directory, change, reference.entry.name(), reference.entry,
-                     context_.runtime.get_wall_time());
+                     fs::ClockReading::read(context_));
     directory.record.set_link_count(link_count);
     co_return co_await owner_.apply(std::move(change));
   }
@@ -106,7 +106,7 @@ class Repairer {
     CO_ASSIGN_OR_RETURN(fs::LockedInodes locked, co_await owner_.take_over(ids));
     fs::InodeChange change;
     fs::add_entry(locked.at(reference.directory), change, entry.name(), locked.at(entry.inode()),
-                  context_.runtime.get_wall_time(), entry.cookie());
+                  fs::ClockReading::read(context_), entry.cookie());
     co_return co_await owner_.apply(std::move(change));
   }
 
@@ -136,7 +136,7 @@ class Repairer {
       if (entry) continue;
       log_step("Linking the unreachable inode {} as {}/{}", id, lost_and_found.first, name);
       fs::InodeChange change;
-      fs::add_entry(directory, change, name, locked.at(id), context_.runtime.get_wall_time());
+      fs::add_entry(directory, change, name, locked.at(id), fs::ClockReading::read(context_));
       co_return co_await owner_.apply(std::move(change));
     }
   }

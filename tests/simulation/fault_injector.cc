@@ -45,6 +45,8 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
   if (simulator.get_random_bool(0.3)) network.bit_flip_probability = 0.002;
   if (simulator.get_random_bool(0.3)) network.refusal_probability = 0.05;
   if (simulator.get_random_bool(0.3)) base_cpu_time_ = simulator.get_random_duration(1us, 200us);
+  // Covers the offsets and the drift below, so that TimeHistory can require increasing times.
+  simulator.get_config().max_clock_skew = 1h;
   for (const auto& process : simulator.get_processes()) {
     process->set_cpu_time(base_cpu_time_);
     process->set_clock_drift((static_cast<double>(simulator.get_random_below(201)) - 100) / 10000);

@@ -30,7 +30,10 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
   CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request, std::move(caller)));
   inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);
   if (S_ISDIR(properties.mode)) watches_.start_token_prefetch(reply.created_inode());
-  if (reply.has_created_record()) co_return make_attributes(reply.created_inode(), reply.created_record());
+  if (reply.has_created_record()) {
+    inodes_.get(reply.created_inode())->access.observe_record(reply.created_record());
+    co_return make_attributes(reply.created_inode(), reply.created_record());
+  }
   co_return co_await get_result_attributes(reply.created_inode(), last_record);
 }
 

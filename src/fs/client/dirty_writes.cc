@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fs/inode_format.h"
+
 namespace gyrefs::fs {
 
 void DirtyWrites::push_back(proto::WriteRecord record) {
@@ -27,7 +29,7 @@ proto::DirtyState DirtyWrites::summarize(storage::LogPosition durable_position) 
     return !GYREFS_GUARD(undurable_size) || write.record.sequence() <= durable_position;
   });
   proto::DirtyState state = last == writes_.rend() ? proto::DirtyState() : last->summary;
-  if (!writes_.empty()) state.set_time(writes_.back().summary.time());
+  if (!writes_.empty()) FileTime::parse(writes_.back().summary).serialize(state);
   return state;
 }
 
@@ -35,10 +37,13 @@ void DirtyWrites::update_summary(size_t index) {
   auto& [record, summary] = writes_[index];
   summary = index == 0 ? proto::DirtyState() : writes_[index - 1].summary;
   summary.set_end(std::max(summary.end(), record.minimum_size()));
-  summary.set_time(std::max(summary.time(), record.time()));
+  std::max(FileTime::parse(summary), FileTime::parse(record)).serialize(summary);
   for (const proto::FileMapping& mapping : record.mappings()) {
-    if (mapping.has_region() || mapping.has_data())
-      summary.set_byte_count(summary.byte_count() + mapping.length());
+    if (!mapping.has_region() && !mapping.has_data()) continue;
+    summary.set_byte_count(summary.byte_count() + mapping.length());
+    summary.set_touched_block_count(
+        summary.touched_block_count() +
+        count_touched_blocks({mapping.offset(), mapping.offset() + mapping.length()}));
   }
 }
 

@@ -15,6 +15,9 @@ std::string make_mapping_key(uint64_t end) { return make_key(KeyPrefix::kMapping
 // Stores `mappings`, which are ascending and disjoint, and overlap no stored mapping.
 void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings) {
   uint64_t allocated_bytes = inode.record.allocated_bytes();
+  // An empty block map from before disk format 5 starts its count here.
+  const bool counts_blocks = inode.record.has_touched_block_count() || allocated_bytes == 0;
+  uint64_t block_count = inode.record.touched_block_count();
   proto::FileMapping message;
   std::string value;
   const auto store = [&](const Mapping& mapping) {
@@ -24,6 +27,7 @@ void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<M
     message.SerializeToString(&value);
     change.transaction.put(*inode.object, make_mapping_key(mapping.range.end), value);
     allocated_bytes += mapping.range.get_length();
+    block_count += count_touched_blocks(mapping.range);
   };
   for (const Mapping& mapping : mappings) {
     if (mapping.kind == Mapping::Kind::kExtent) store(mapping);
@@ -34,6 +38,7 @@ void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<M
     }
   }
   inode.record.set_allocated_bytes(allocated_bytes);
+  if (counts_blocks) inode.record.set_touched_block_count(block_count);
   change.update(inode);
 }
 
@@ -43,6 +48,9 @@ void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_ma
   for (const Mapping& old : old_mappings.get_mappings()) {
     change.transaction.erase(*inode.object, make_mapping_key(old.range.end));
     inode.record.set_allocated_bytes(inode.record.allocated_bytes() - old.range.get_length());
+    if (inode.record.has_touched_block_count())
+      inode.record.set_touched_block_count(inode.record.touched_block_count() -
+                                           count_touched_blocks(old.range));
   }
   std::vector<Mapping> displaced;
   for (Mapping& mapping : mappings) old_mappings.overwrite(std::move(mapping), &displaced);

@@ -19,7 +19,7 @@ Task<Result<bool>> is_directory_empty(const LockedInode& directory) {
 }
 
 void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
-               WallTime time, uint64_t cookie) {
+               ClockReading clock, uint64_t cookie) {
   proto::Inode& record = directory.record;
   record.set_entry_counter(record.entry_counter() + 1);
   proto::DirectoryRecord entry;
@@ -34,18 +34,18 @@ void add_entry(LockedInode& directory, InodeChange& change, const std::string& n
     record.set_link_count(record.link_count() + 1);
     child.record.set_parent(directory.get_id());
   }
-  record_modification(record, get_next_time(record, time));
-  record_change(child.record, time);
+  record_modification(record, get_next_time(record, clock));
+  record_change(child.record, clock);
   change.update(directory);
   change.update(child);
 }
 
 void remove_entry(LockedInode& directory, InodeChange& change, const std::string& name,
-                  const proto::DirectoryRecord& entry, WallTime time) {
+                  const proto::DirectoryRecord& entry, ClockReading clock) {
   change.transaction.erase(*directory.object, make_key(KeyPrefix::kName, name));
   change.transaction.erase(*directory.object, make_key(KeyPrefix::kCookie, entry.cookie()));
   if (S_ISDIR(entry.type())) directory.record.set_link_count(directory.record.link_count() - 1);
-  record_modification(directory.record, get_next_time(directory.record, time));
+  record_modification(directory.record, get_next_time(directory.record, clock));
   change.update(directory);
 }
 

@@ -14,8 +14,8 @@ Task<Result<bool>> is_directory_empty(const LockedInode& directory);
 // Both update the times, and the link count of the directory for a subdirectory. They leave the link count of
 // the child to the caller. A `cookie` of 0 places the entry at the end of the listing.
 void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
-               WallTime time, uint64_t cookie = 0);
+               ClockReading clock, uint64_t cookie = 0);
 void remove_entry(LockedInode& directory, InodeChange& change, const std::string& name,
-                  const proto::DirectoryRecord& entry, WallTime time);
+                  const proto::DirectoryRecord& entry, ClockReading clock);
 
 }  // namespace gyrefs::fs

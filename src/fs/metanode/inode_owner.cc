@@ -14,7 +14,7 @@ proto::Inode make_root_record(WallTime time) {
   record.set_link_count(2);
   record.set_parent(kRootInode);
   record.set_access_time(time);
-  record_modification(record, time);
+  record_modification(record, {.wall_time = time});
   return record;
 }
 

@@ -27,7 +27,7 @@ Task<Result<SalvagePlan>> plan_salvage(storage::Object& object) {
 // The nodes that have the file open may have seen any earlier generation, and accept only a higher one.
 void start_new_generation(proto::Inode& record, WallTime now) {
   record.set_generation(std::max<uint64_t>(record.generation() + 1, now));
-  if (record.change_time() == 0) record_modification(record, now);
+  if (record.change_time() == 0) record_modification(record, {.wall_time = now});
 }
 
 }  // namespace

@@ -5,11 +5,11 @@
 namespace gyrefs::fs {
 
 Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller,
-                                    SizeVersion version, WallTime change_time) {
+                                    SizeVersion version, FileTime change_time) {
   // A writer without a delegation learns the change time from the reply to its next report.
   if (change_time > state->announced_time &&
       !(state->has_other_delegated_writer(caller) && GYREFS_GUARD(time_announcement)))
-    change_time = 0;
+    change_time = {};
   state->shown_time = std::max(state->shown_time, change_time);
   while (state->announced_time < change_time ||
          (state->get_announced_version(caller) < version && GYREFS_GUARD(size_announcement))) {
@@ -40,7 +40,7 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
   state->announcement_start_time = context_.runtime.get_time();
   proto::SizeNotice notice = state->make_notice(id, state->sent_version.generation);
   notice.set_size(state->size);
-  notice.set_change_time(state->shown_time);
+  state->shown_time.serialize(notice);
   std::erase_if(state->watchers, [&](const auto& watcher) { return !context_.is_active(watcher.first); });
   std::set<Incarnation> nodes;
   const bool has_new_size = state->announced < state->sent_version;
@@ -71,7 +71,7 @@ Task<> SizeAnnouncer::run_announcement(std::shared_ptr<SizeState> state, std::se
   for (const auto& reply : co_await notifier_.notify_nodes(nodes, notice)) state->update_watcher(reply);
   const SizeVersion version{notice.generation(), notice.size()};
   state->announced = std::max(state->announced, version);
-  state->announced_time = std::max(state->announced_time, notice.change_time());
+  state->announced_time = std::max(state->announced_time, FileTime::parse(notice));
   --state->pending_announcement_count;
   latency_.record(context_.runtime.get_time() - start_time);
   state->announcement_finished.notify_all();

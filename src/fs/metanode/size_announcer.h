@@ -21,7 +21,7 @@ class SizeAnnouncer {
   // caller holds no pin. The role may move meanwhile: a node that registers with the next metanode, or gets a
   // delegation from it, learns both values from there.
   Task<> announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller, SizeVersion version,
-                       WallTime change_time = 0);
+                       FileTime change_time = {});
 
  private:
   // Starts an announcement if the limits allow it, and otherwise waits until they may.

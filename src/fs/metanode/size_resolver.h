@@ -33,7 +33,7 @@ class SizeResolver {
   Task<Result<LockedInode>> lock_for_report(const proto::ReportWritesRequest& request);
   Task<Result<Query>> run_query(InodeId id, bool needs_times);
   Task<Status> run_round(InodeId id, const Batcher<Query, InodeId>::Batch& queries);
-  Task<Result<uint64_t>> recall_delegations(LockedInode& inode, bool needs_times);
+  Task<Result<proto::DirtyState>> recall_delegations(LockedInode& inode, bool needs_times);
   std::set<Incarnation> select_writers(const LockedInode& inode, bool needs_times) const;
   Task<Status> commit_times(LockedInode& inode);
 

@@ -29,7 +29,7 @@ class WriteApplier {
     std::vector<Mapping> mappings;
     std::vector<Mapping> preallocations;
     std::vector<Mapping> abandoned;
-    WallTime time = 0;
+    FileTime time;
     uint64_t minimum_size = 0;
     // An estimate of the logged size.
     uint64_t byte_count = 0;

@@ -28,7 +28,7 @@ class MountPoint {
  public:
   // `source` is the name that the mount table shows.
   static Result<std::unique_ptr<MountPoint>> create(const std::string& path, const std::string& source,
-                                                    spdlog::logger& logger);
+                                                    bool updates_access_times, spdlog::logger& logger);
   MountPoint(std::string path, fuse_session* session, bool is_immutable);
   MountPoint(const MountPoint&) = delete;
   MountPoint& operator=(const MountPoint&) = delete;

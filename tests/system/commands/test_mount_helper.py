@@ -88,6 +88,17 @@ def test_sloppy_mode_ignores_only_unknown_options(helper):
             for option in exit_codes} == exit_codes
 
 
+def test_noatime_is_reported_and_keeps_an_old_access_time(helper):
+    path = helper.cluster.mounts[0] / "file"
+    os.utime(path, (1, 1))
+    for options, is_noatime in [("noatime", True), ("relatime", False)]:
+        assert helper.run(options).returncode == 0
+        assert bool(os.statvfs(helper.mount_point).f_flag & os.ST_NOATIME) == is_noatime
+        assert (helper.mount_point / "file").read_text() == "contents"
+        helper.unmount()
+        assert (path.stat().st_atime == 1) == is_noatime
+
+
 def test_source_can_be_the_configuration_file(helper):
     assert helper.run("config=/nonexistent", source=helper.cluster.config_path).returncode == 0
     assert (helper.mount_point / "file").read_text() == "contents"

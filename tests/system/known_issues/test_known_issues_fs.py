@@ -46,15 +46,3 @@ def test_removed_inode_can_be_changed_through_its_descriptor(make_cluster, file_
         with contextlib.suppress(AssertionError):
             wait_until(lambda: get_error_number(os.listxattr, f"/proc/self/fd/{descriptor}") != 0, timeout=5)
         assert get_error_number(os.chmod, f"/proc/self/fd/{descriptor}", 0o600) == 0
-
-
-@pytest.mark.xfail(reason="st_blocks counts bytes, and SEEK_HOLE counts blocks", raises=AssertionError)
-def test_file_with_many_short_gaps_is_sparse_only_if_it_has_a_hole(make_cluster):
-    """Otherwise GNU tar --sparse scans the file, and takes a read error for its end."""
-    cluster = make_cluster(nodes=1, managers=1, block_servers=3, disk_size="64MiB")
-    with open_descriptor(cluster.mounts[0] / "file") as file:
-        for index in range(10):
-            os.pwrite(file, b"r" * 1000, index * 2000)
-        os.fsync(file)
-        status = os.fstat(file)
-        assert os.lseek(file, 0, os.SEEK_HOLE) < status.st_size or status.st_blocks * 512 >= status.st_size

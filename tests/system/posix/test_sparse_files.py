@@ -220,3 +220,32 @@ def test_file_with_a_gap_below_one_block_is_not_sparse(cluster, gap_size):
         status = os.fstat(reader)
         assert os.lseek(reader, 0, os.SEEK_HOLE) == status.st_size
         assert status.st_size <= status.st_blocks * 512 < status.st_size + 512
+
+
+def test_file_with_many_short_gaps_is_sparse_only_if_it_has_a_hole(make_cluster):
+    """Otherwise GNU tar --sparse scans the file, and takes a read error for its end."""
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3, disk_size="64MiB")
+    with open_descriptor(cluster.mounts[0] / "file") as file:
+        for index in range(10):
+            os.pwrite(file, b"r" * 1000, index * 2000)
+        os.fsync(file)
+        status = os.fstat(file)
+        assert os.lseek(file, 0, os.SEEK_HOLE) < status.st_size or status.st_blocks * 512 >= status.st_size
+
+
+def test_file_with_short_gaps_looks_sparse_exactly_while_it_has_a_punched_hole(cluster):
+    writer_path, observer_path = cluster.get_paths("file")[:2]
+
+    def is_sparse():
+        status = observer_path.stat()
+        return status.st_blocks * 512 < status.st_size
+
+    with open_descriptor(writer_path) as file:
+        for index in range(64):
+            os.pwrite(file, b"r" * 1000, index * BLOCK_SIZE)
+        assert not is_sparse()
+        allocate_range(file, PUNCH_MODE, BLOCK_SIZE, 8 * BLOCK_SIZE)
+        observer_path.read_bytes()
+        assert is_sparse()
+        os.ftruncate(file, BLOCK_SIZE)
+        assert not is_sparse()

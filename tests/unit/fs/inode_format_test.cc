@@ -15,7 +15,7 @@ proto::Inode make_small_file_record() {
   record.set_link_count(1);
   record.set_content_epoch(20);
   record.set_access_time(kCreationTime);
-  record_modification(record, kCreationTime + 200'000, 1500);
+  record_modification(record, {.wall_time = kCreationTime + 200'000}, 1500);
   record.set_allocated_bytes(1500);
   return record;
 }

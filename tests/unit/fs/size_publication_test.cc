@@ -13,6 +13,7 @@ class SizePublicationTest : public FileSystemFixture {
   static constexpr uint64_t kInitialSize = 100;
 
   SizePublicationTest() {
+    simulator_.get_config().max_clock_skew = 2h;
     watcher_.get_instance().get_inodes().set_kernel_cache_listener(&kernel_);
     move_metanode(metanode_);
     const FileHandle file = second_writer_.get_handle(inode_, OpenMode::kUnreadable);
