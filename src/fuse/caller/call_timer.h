@@ -45,6 +45,11 @@ struct CallState {
     continuing_opcodes = 0;
   }
 
+  // The closes of the thread's exit share the timeout of this call. A killed process would otherwise wait for
+  // two.
+  void continue_in_exit() { continuing_opcodes |= OpcodeSet{1} << FUSE_FLUSH; }
+  bool has_stalled() const { return stall_end > start_time; }
+
   // The call's timeout counts from this time.
   TimePoint start_time = TimePoint::min();
   // The end of the call's last stall.

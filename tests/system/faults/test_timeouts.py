@@ -191,6 +191,24 @@ def test_signal_ends_a_lock_wait_without_a_manager_and_leaves_no_lock(make_clust
             os.waitpid(waiter_pid, 0)
 
 
+def test_exit_of_a_killed_writer_shares_the_timeout_of_its_write(make_cluster):
+    operation_timeout, max_grace_period = 12, 4
+    cluster = make_cluster(nodes=1, managers=1, operation_timeout=f"{operation_timeout}s")
+    program = "import os\nos.write(1, b'\\n')\nwhile True: os.pwrite(0, b'data', 0)"
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+        writer = subprocess.Popen(["python3", "-c", program], stdin=descriptor, stdout=subprocess.PIPE)
+    with writer:
+        writer.stdout.readline()
+        cluster.pause("manager-0")
+        try:
+            # The lease ends meanwhile, so the write and each close stall.
+            time.sleep(5)
+            writer.kill()
+            writer.wait(operation_timeout + max_grace_period)
+        finally:
+            cluster.resume("manager-0")
+
+
 def test_kernel_shows_a_write_that_timed_out_in_the_log(make_cluster):
     cluster = make_cluster(nodes=1, operation_timeout="2s")
     block_servers = [name for name in cluster.pids if name.startswith("block-server")]
