@@ -12,11 +12,11 @@ import time
 from pathlib import Path
 
 import pytest
-from directory_moves_support import restart_without_capabilities
 from harness import open_descriptor, wait_until
 from lock_owners_support import (WAITER_PROGRAM, close_descriptor_of_waiter, is_byte_locked,
                                  start_second_waiter)
 from lost_locks_support import Interpreter, drop_locks_of_first_node
+from node_id_modes import look_up_changed_file
 from system_calls import call_fcntl_lock, expect_error, open_on_failing_node
 
 MANAGERS = ["manager-0", "manager-1", "manager-2"]
@@ -135,11 +135,10 @@ def test_exactly_one_request_of_a_deadlock_fails(cluster, node_indexes):
 
 @pytest.mark.parametrize("closed_index", [0, 1], ids=["older", "newer"])
 def test_close_releases_the_posix_lock_of_another_node_id(cluster, closed_index):
-    restart_without_capabilities(cluster, ["node-0"])
     path, other_path = cluster.get_paths("file")
     with open(path, "wb") as older_file, open_descriptor(other_path) as contender:
-        # Without the agent, the next lookup gives the file a new node id.
         other_path.chmod(0o666)
+        look_up_changed_file(cluster, 0, "file", adds_node_id=True)
         with open(path, "ab") as newer_file:
             files = [older_file, newer_file]
             fcntl.lockf(files[1 - closed_index], fcntl.LOCK_EX)

@@ -5,12 +5,13 @@ import errno
 import os
 import select
 import signal
+import struct
 import time
 
 import pytest
 from harness import find_agent_launcher_of, wait_until
 from lost_locks_support import (LOCK_STATEMENTS, MAP_STATEMENT, MKDIR_STATEMENT, OPEN_STATEMENT, Interpreter,
-                                drop_locks_of_first_node)
+                                drop_locks_of_first_node, find_holder_file)
 
 TIMEOUT_SECONDS = 2
 # The first child prints the id of its own child. Neither has the locked descriptor.
@@ -96,6 +97,26 @@ def test_mount_stays_stopped_until_a_signalled_process_has_exited(cluster, fault
         assert holder.process.stdout.readline() == "closed\n"
         assert holder.process.wait(60) == -signal.SIGKILL
     assert (cluster.mounts[1] / "journal").exists()
+    (cluster.mounts[0] / "directory").mkdir()
+
+
+@pytest.mark.parametrize("is_superblock_recorded", [True, False])
+def test_user_of_a_mount_that_has_reused_the_device_number_is_not_terminated(cluster, is_superblock_recorded):
+    """The test edits the record, because any mount of the machine can take a free device number first."""
+    with Interpreter(cluster.mounts[2]) as unrelated:
+        unrelated.run_statements(OPEN_STATEMENT)
+        with Interpreter(cluster.mounts[0]) as holder:
+            holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+            path = find_holder_file(cluster)
+            cluster.kill("node-0")
+        _, inode, superblock_id, *fields = struct.unpack("6Q", path.read_bytes())
+        path.write_bytes(struct.pack("6Q", cluster.mounts[2].stat().st_dev, inode,
+                                     superblock_id if is_superblock_recorded else 0, *fields))
+        cluster.start("node-0")
+        time.sleep(TIMEOUT_SECONDS + 2)
+        unrelated.run_statements("os.write(lock, b'data')")
+        if is_superblock_recorded:
+            (cluster.mounts[0] / "other").mkdir()
     (cluster.mounts[0] / "directory").mkdir()
 
 

@@ -9,13 +9,12 @@ import sqlite3
 import struct
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from harness import open_descriptor, run_gyrefs, wait_until
 from lost_locks_support import (DAEMONIZE_STATEMENT, FORK_PROGRAM, LOCK_STATEMENTS, MAP_STATEMENT,
                                 MKDIR_STATEMENT, OPEN_STATEMENT, START_DAEMON_STATEMENT, Interpreter,
-                                drop_locks_of_first_node, mount_in_container)
+                                drop_locks_of_first_node, find_holder_file, mount_in_container)
 from system_calls import expect_error, open_on_failing_node
 
 REFUSED_STATEMENTS = [
@@ -64,13 +63,6 @@ def cluster(make_cluster):
 def continue_in_orphan(interpreter):
     interpreter.run_statements("parent_id = os.getpid()", DAEMONIZE_STATEMENT,
                                "while os.getppid() == parent_id: os.sched_yield()")
-
-
-def find_holder_file(cluster):
-    """Returns the path of the holder file of node-0, which must have granted a lock."""
-    paths = [Path(os.path.realpath(link)) for link in Path(f"/proc/{cluster.pids['node-0']}/fd").iterdir()]
-    [path] = [path for path in paths if path.name.startswith("locks-")]
-    return path
 
 
 @pytest.mark.sanitizer

@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from harness import list_children, make_command, open_descriptor, run_gyrefs, wait_until
 from known_issue_support import is_successful
@@ -91,6 +92,13 @@ def acquire_and_release_locks(path):
             # The lock server of `path` may learn of a recovery later than the other managers.
             deadline = time.monotonic() + 1
             wait_until(lambda: is_successful(set_lock) or time.monotonic() > deadline)
+
+
+def find_holder_file(cluster):
+    """Returns the path of the holder file of node-0, which must have granted a lock."""
+    paths = [Path(os.path.realpath(link)) for link in Path(f"/proc/{cluster.pids['node-0']}/fd").iterdir()]
+    [path] = [path for path in paths if path.name.startswith("locks-")]
+    return path
 
 
 def list_member_names(cluster):
