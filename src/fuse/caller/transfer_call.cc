@@ -388,6 +388,14 @@ std::optional<bool> is_in_ring_write(const CallerThread& thread, const char* cal
   return std::nullopt;
 }
 
+// For a thread whose registers show `submission`. A call that is returning can have the file, the offset and
+// the first bytes of a ring's WRITE, so the data decides only if the stack does not.
+bool is_ring_request(const CallerThread& thread, const Submission& submission, const Transfer& transfer) {
+  const std::optional<bool> is_ring_write =
+      transfer.direction == Direction::kWrite ? is_in_ring_write(thread, "vfs_write") : std::nullopt;
+  return is_ring_write ? *is_ring_write : may_be_ring_request(thread, submission, transfer);
+}
+
 // Returns `call`, which the registers show, unless io_uring may have sent the WRITE `transfer` during it.
 // Only the stack tells an entry in progress from a finished one with equal data.
 Result<TransferCall> exclude_ring_write(const CallerThread& thread, const SystemCall& system_call,
@@ -415,7 +423,7 @@ Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
   if (const std::optional<Submission> submission = decode_system_call(system_call, transfer.direction)) {
     ASSIGN_OR_RETURN(std::optional<TransferCall> call, identify_system_call(thread, *submission, transfer));
-    if (call && !may_be_ring_request(thread, *submission, transfer)) return *std::move(call);
+    if (call && !is_ring_request(thread, *submission, transfer)) return *std::move(call);
   } else if (system_call.number == SYS_io_submit) {
     ASSIGN_OR_RETURN(const auto submissions,
                      read_libaio_submissions(thread, system_call, transfer.direction));

@@ -8,11 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fuse_io_uring_support import LOCAL_DATA, REMOTE_DATA, make_write
-from harness import open_descriptor, wait_until
+from harness import KIB, MIB, open_descriptor, wait_until
 from process_control import get_system_call
-from system_calls import IOSQE_IO_HARDLINK, Ring, make_ring_entry, submit_libaio
-
-IORING_OP_POLL_ADD = 6
+from system_calls import IORING_OP_POLL_ADD, IOSQE_IO_HARDLINK, Ring, make_ring_entry, submit_libaio
 
 
 @pytest.fixture
@@ -58,3 +56,45 @@ def test_entry_that_starts_during_another_write_keeps_its_flags(cluster, trigger
     os.close(trigger_reader)
     os.close(trigger_writer)
     assert (result, remote.read_bytes()) == (len(LOCAL_DATA), REMOTE_DATA + LOCAL_DATA.raw)
+
+
+def run_entry_at_return_of_write(cluster, descriptor, data, entry):
+    """Returns the result of `entry`, which its thread performs while os.write of `data` returns."""
+    thread_id = threading.get_native_id()
+
+    def start_entry():
+        try:
+            wait_until(lambda: get_system_call(thread_id)[1:4:2] == [hex(descriptor), hex(len(data))])
+            os.eventfd_write(event.fileno(), 1)
+        finally:
+            cluster.resume("node-0")
+
+    with open(os.eventfd(0)) as event, Ring() as ring, ThreadPoolExecutor(1) as executor:
+        poll = make_ring_entry(IORING_OP_POLL_ADD, event.fileno(), 0, 0, 0, select.POLLIN, IOSQE_IO_HARDLINK)
+        ring.submit_entries(poll, entry)
+        cluster.pause("node-0")
+        starter = executor.submit(start_entry)
+        assert os.write(descriptor, data) == len(data)
+        starter.result()
+        return ring.wait_for_results()[1]
+
+
+def test_append_that_starts_as_a_write_of_its_data_returns_keeps_its_flags(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT | os.O_DIRECT) as descriptor:
+        remote.write_bytes(REMOTE_DATA)
+        append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
+        assert run_entry_at_return_of_write(cluster, descriptor, LOCAL_DATA.raw, append) == len(LOCAL_DATA)
+    assert remote.read_bytes() == LOCAL_DATA.raw + REMOTE_DATA[len(LOCAL_DATA):] + LOCAL_DATA.raw
+
+
+def test_large_entry_that_starts_as_a_large_write_returns_stores_its_own_buffer(make_cluster):
+    """Both buffers have the same header, and the entry begins at the position that the write leaves."""
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="128KiB")
+    path = cluster.mounts[0] / "file"
+    call_data, entry_data = (bytes(8 * KIB).ljust(MIB, letter) for letter in (b"a", b"b"))
+    buffer = ctypes.create_string_buffer(entry_data, MIB)
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT) as descriptor:
+        entry = make_write(descriptor, buffer, MIB)
+        assert run_entry_at_return_of_write(cluster, descriptor, call_data, entry) == MIB
+    assert path.read_bytes() == call_data + entry_data
