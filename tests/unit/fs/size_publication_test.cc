@@ -69,6 +69,21 @@ class SizePublicationTest : public FileSystemFixture {
   const InodeId inode_ = metanode_.create_file("file");
 };
 
+TEST_F(SizePublicationTest, WriteAtTheEndIsStoredOnlyAtTheSizeThatADirtyWriteHasSet) {
+  const auto write_at_end = [&](uint64_t offset) {
+    return first_writer_.run([file = first_writer_.get_handle(inode_), offset](FileSystem& fs) {
+      return fs.write(file, offset, Buffer::copy_from("x"), WriteMode::kOnlyAtEnd);
+    });
+  };
+  start_writers();
+  second_writer_.write(inode_, 199, "b");
+  for (const uint64_t offset : {kInitialSize, uint64_t{199}, uint64_t{201}})
+    EXPECT_TRUE(has_error(write_at_end(offset), EEXIST)) << offset;
+  EXPECT_OK(write_at_end(200));
+  EXPECT_OK(write_at_end(201));
+  EXPECT_EQ(second_writer_.read_file(inode_).substr(kInitialSize), std::string(99, '\0') + "bxx");
+}
+
 TEST_F(SizePublicationTest, UnwatchedExtensionsSendNoReportAndStatSeesThem) {
   start_writers();
   const uint64_t report_count = get_count("size_report_count");
