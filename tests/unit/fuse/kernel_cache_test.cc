@@ -95,6 +95,15 @@ TEST_F(KernelCacheTest, RaisesSizeWithOneNotification) {
   EXPECT_THAT(events_, ElementsAre("raise"));
 }
 
+TEST_F(KernelCacheTest, RaisesSizeOfAClosedFileBeforeAStatReplyOnlyAfterGrowth) {
+  node_->reader_count = 0;
+  ASSERT_OK(simulator_.run(cache_.prepare_stat_reply(node_, TimePoint::max())));
+  cache_.record_size(kFile.inode, 0, 200);
+  EXPECT_TRUE(events_.empty());
+  ASSERT_OK(simulator_.run(cache_.prepare_stat_reply(node_, TimePoint::max())));
+  EXPECT_EQ(cached_.size, 200);
+}
+
 TEST_F(KernelCacheTest, DropsShortPageAndWaitsForItsReadersBeforeRaisingSize) {
   ASSERT_OK(read_first_page(100));
   announce_size(0, 200);
