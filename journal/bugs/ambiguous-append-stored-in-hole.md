@@ -1,5 +1,7 @@
 # An ambiguous io_uring append was stored in a hole
 
+**Superseded.** A write with a reused entry is now refused too: see [ambiguous io_uring writes](../ambiguous-io-uring-writes.md).
+
 **Found by** the project's own limits. Another node extends a write-only file with `ftruncate`. An `RWF_APPEND` write has the data of a finished write at the old size, so its flags are unknown. It was stored at that size.
 
 **Cause:** a write with unknown flags was refused only where it would replace data.

@@ -1,5 +1,7 @@
 # A remote truncation inspects a process once for each opening thread
 
+**Superseded.** The inspection at a truncation is deleted: see [ambiguous io_uring writes](../ambiguous-io-uring-writes.md).
+
 Found by an independent test of 735029c, model-labelled.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # An io_uring overwrite got EINTR after another node had rewritten the file
 
+**Superseded.** The size watch of this fix is deleted, and such a write is refused once: see [ambiguous io_uring writes](../ambiguous-io-uring-writes.md).
+
 **Found by** an independent test of the fixes, model-labelled: 20 of 20 files. For a write-only descriptor it is a regression of c275a8f.
 
 ## Cause

@@ -22,3 +22,15 @@ The [`fstat` through `/proc`](append-cut-after-remote-truncation.md#without-cap_
 **Suspected:** the daemon does not know of a truncation before its request, so a closed file, or a size that no agent can lower, is not covered in that interval. The end of a thread without an id cannot be observed.
 With `truncate` on a closed file, 35 of 6,000 calls were wrong before the fix, and none after it.
 A later stress test of 30 s for each of the three suspected cases, with a delayed truncating process in the first and last, gave no wrong size.
+
+## Closed files
+
+The daemon now raises the size of a closed file too, the second option above. A local `truncate` can start after the reply to a GETATTR and before its thread applies it.
+
+We could not reproduce that race on `d6fd493`. None of 5,377 `fstat` calls on an `O_PATH` descriptor was wrong, with the calling process, the truncating process or both delayed on a busy processor.
+So the change rests on reading, and its test, `RaisesSizeOfAClosedFileBeforeAStatReplyOnlyAfterGrowth`, uses the model of the kernel.
+
+The cost was smaller than expected, because a new node id starts with its exact size. Only the first `stat` of a cached file that has grown sends a notification.
+Over 300 such files, it took a median of 1,406 µs (951 to 1,549) against 1,174 µs (514 to 1,324), in nine runs each at a load of 70 on 32 cores.
+
+A remote truncation to a lower size in that interval is still not covered.

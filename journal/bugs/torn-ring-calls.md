@@ -1,5 +1,7 @@
 # An io_uring call above the request size was torn
 
+**Superseded.** The pins are deleted, because ext4 and XFS also interleave such calls: see [ambiguous io_uring writes](../ambiguous-io-uring-writes.md).
+
 **Found by** the project's own limits. Each request is executed by itself, because [a ring entry is a guess](../io-uring-requests.md).
 
 ## The prototype

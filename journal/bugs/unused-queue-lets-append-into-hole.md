@@ -1,5 +1,7 @@
 # An unused io_uring queue lets an append be stored in a hole
 
+**Superseded.** The counters of the queues are no longer used, and entries that disagree refuse the write: see [ambiguous io_uring writes](../ambiguous-io-uring-writes.md).
+
 Found by an independent test of the fix, model-labelled.
 
 One queue had a finished overwrite, and then an `RWF_APPEND` write of the same buffer. Another node had extended the file to 100 bytes with `truncate`.

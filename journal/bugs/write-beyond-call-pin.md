@@ -1,5 +1,7 @@
 # A write reused a pin that did not cover it, and was lost
 
+**Superseded.** The pins are deleted: see [ambiguous io_uring writes](../ambiguous-io-uring-writes.md).
+
 **Found by** an independent test of the fixes, model-labelled. It is a regression of 106a03e, which no release has.
 
 An io_uring write ended after one full request, before the end that the daemon had guessed, so [its pin](torn-ring-calls.md) stayed for 2 s. The same thread continued with a

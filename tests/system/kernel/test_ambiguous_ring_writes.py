@@ -132,7 +132,7 @@ def test_write_without_flags_is_stored_if_no_queue_is_readable(cluster, open_fla
     local, remote = cluster.get_paths("file")
     with open_descriptor(local, WRITE_FLAGS | open_flags) as descriptor:
         contents = extend_remotely(remote, has_hole=True)
-        assert run_with_unreadable_queue(make_write(descriptor, LOCAL_DATA)) == len(LOCAL_DATA)
+        assert run_with_unreadable_queue(make_write(descriptor, LOCAL_DATA)) == [len(LOCAL_DATA)]
     assert remote.read_bytes() == apply_write(contents, open_flags == os.O_APPEND)
 
 
@@ -141,5 +141,5 @@ def test_append_overwrites_nothing_if_no_queue_is_readable(cluster):
     with open_descriptor(local, WRITE_FLAGS) as descriptor:
         contents = extend_remotely(remote, has_hole=False)
         append = make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND)
-        assert [run_with_unreadable_queue(append) for _ in range(2)] == [-errno.EINTR, len(LOCAL_DATA)]
+        assert [run_with_unreadable_queue(append)[0] for _ in range(2)] == [-errno.EINTR, len(LOCAL_DATA)]
     assert remote.read_bytes() == contents + LOCAL_DATA.raw

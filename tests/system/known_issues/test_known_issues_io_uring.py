@@ -1,10 +1,12 @@
-"""Open bugs: a finished io_uring entry explains the request of a replaced one."""
+"""Open bugs of io_uring calls whose entry the daemon cannot find. Each test asserts a local disk's result."""
 
+import ctypes
 import errno
 import os
 
 import pytest
-from fuse_io_uring_support import LOCAL_DATA, REMOTE_DATA, make_write, run_after_reuse_of_slot
+from fuse_io_uring_support import (LOCAL_DATA, REMOTE_DATA, make_read, make_write, run_after_reuse_of_slot,
+                                   run_with_unreadable_queue)
 from harness import open_descriptor
 from system_calls import RWF_NOAPPEND, Ring
 
@@ -39,3 +41,34 @@ def test_replaced_overwrite_beside_a_finished_append_is_not_appended(cluster):
 @pytest.mark.xfail(reason="only a finished overwrite has the data", raises=AssertionError, strict=True)
 def test_replaced_append_beside_a_finished_overwrite_is_appended(cluster):
     assert write_beside_a_finished_entry(cluster, 0, os.RWF_APPEND) == REMOTE_DATA + LOCAL_DATA.raw
+
+
+@pytest.mark.xfail(reason="it equals the write of a rank into its hole", raises=AssertionError, strict=True)
+def test_append_with_an_unreadable_queue_is_not_stored_in_a_hole(cluster):
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
+        os.truncate(remote, 100)
+        run_with_unreadable_queue(make_write(descriptor, LOCAL_DATA, 0, os.RWF_APPEND))
+    assert remote.read_bytes() in (bytes(100), bytes(100) + LOCAL_DATA.raw)
+
+
+def test_overlapping_reads_with_an_unreadable_queue_end_at_the_end_of_the_file(cluster, request):
+    if cluster.has_ring_offset_defect(os.O_DIRECT):
+        reason = "the second read gets the EINTR of the first one's continuation"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False))
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"first")
+    buffers = [ctypes.create_string_buffer(size) for size in (100, 95, 95)]
+    with open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
+        results = run_with_unreadable_queue(*(make_read(descriptor, buffer) for buffer in buffers))
+    assert set(results) <= {5, -errno.EINTR}
+
+
+@pytest.mark.xfail(reason="it equals the continuation of the short read", raises=AssertionError, strict=False)
+def test_deferred_read_at_the_previous_end_of_a_rewritten_file_succeeds(cluster):
+    buffers = [ctypes.create_string_buffer(size) for size in (4096, 3996)]
+    with open_descriptor(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT | os.O_DIRECT) as descriptor:
+        os.pwrite(descriptor, b"a" * 100, 0)
+        run_after_reuse_of_slot(make_read(descriptor, buffers[0]))
+        os.pwrite(descriptor, b"b" * 150, 0)
+        assert run_after_reuse_of_slot(make_read(descriptor, buffers[1], 100)) == 50

@@ -47,10 +47,10 @@ def run_after_reuse_of_slot(entry):
     return run_replaced_entries(entry)[0]
 
 
-def run_with_unreadable_queue(entry):
-    """Returns the result of `entry`. As on older kernels, process_vm_readv cannot read its queue."""
+def run_with_unreadable_queue(*entries):
+    """Returns the results of `entries`. As on older kernels, process_vm_readv cannot read their queue."""
     with Ring() as ring:
-        return run_deferred_entries(ring, [entry], ring.protect_entries)[0]
+        return run_deferred_entries(ring, entries, ring.protect_entries)
 
 
 def check_reads_of_a_growing_file(cluster):
