@@ -14,7 +14,6 @@ import time
 import pytest
 from harness import open_descriptor, wait_until
 from system_calls import call_fcntl_lock, expect_error, get_cached_size
-from write_only_sizes_support import UNTRACEABLE_PROLOGUE, run_untraceable_program
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
 # Appends to argv[1] under a limit of 1 MiB, which it sets before or after the open, once for each input line.
@@ -42,26 +41,35 @@ while True:
     os.close(os.open(sys.argv[1], os.O_RDONLY))
     time.sleep(0.003)
 """
+# Opens one file as argv[1] and argv[2]. Afterwards only CAP_SYS_PTRACE permits an inspection.
+NON_DUMPABLE_PROLOGUE = """
+import ctypes, errno, fcntl, os, sys
+PR_SET_DUMPABLE = 4
+first, second = (os.open(path, os.O_WRONLY | os.O_CREAT) for path in sys.argv[1:])
+assert ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0) == 0
+def lock_range(descriptor, *arguments):
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, *arguments)
+    except OSError as error:
+        return error.errno
+    return 0
+"""
 # Locks the end of the file through both descriptors.
-UNTRACEABLE_PROGRAM = UNTRACEABLE_PROLOGUE + """
+NON_DUMPABLE_PROGRAM = NON_DUMPABLE_PROLOGUE + """
 os.write(second, bytes(1000))
 assert lock_range(first) == 0
 fcntl.lockf(first, fcntl.LOCK_UN)
-assert lock_range(first, 10, 0, os.SEEK_END) == 0 or lock_range(first, 10, 0, os.SEEK_END) == 0
+assert lock_range(first, 10, 0, os.SEEK_END) == 0
 assert lock_range(second, 10, 0, os.SEEK_END) == errno.EAGAIN
 os.write(second, bytes(1000))
 assert lock_range(first, 10, 0, os.SEEK_END) == 0
 assert lock_range(second, 10, 0, os.SEEK_END) == errno.EAGAIN
 """
 # Locks the whole file, and unlocks what follows its end.
-UNLOCKING_PROGRAM = UNTRACEABLE_PROLOGUE + """
+UNLOCKING_PROGRAM = NON_DUMPABLE_PROLOGUE + """
 assert lock_range(first) == 0
 os.write(second, bytes(1000))
-try:
-    fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
-except OSError as error:
-    assert error.errno == errno.ENOLCK
-    fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
 assert lock_range(second, 1, 999) == errno.EAGAIN
 assert lock_range(second, 1, 1000) == 0
 """
@@ -69,12 +77,12 @@ assert lock_range(second, 1, 1000) == 0
 RACING_PROGRAM = """
 import os, sys, threading
 descriptors = [os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT) for _ in range(300)]
-""" + UNTRACEABLE_PROLOGUE + """
+""" + NON_DUMPABLE_PROLOGUE + """
 for descriptor in descriptors:
     os.write(second, bytes(100))
     thread = threading.Thread(target=os.fstat, args=[first])
     thread.start()
-    assert lock_range(descriptor, 10, 0, os.SEEK_END) == 0 or lock_range(descriptor, 10, 0, os.SEEK_END) == 0
+    assert lock_range(descriptor, 10, 0, os.SEEK_END) == 0
     thread.join()
     assert lock_range(second, 10, 0, os.SEEK_END) == errno.EAGAIN
     os.close(descriptor)
@@ -83,10 +91,10 @@ for descriptor in descriptors:
 CONCURRENT_LOCK_PROGRAM = """
 import os, sys, threading
 descriptors = [os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT) for _ in range(300)]
-""" + UNTRACEABLE_PROLOGUE + """
+""" + NON_DUMPABLE_PROLOGUE + """
 def lock_end():
     barrier.wait()
-    errors.append(lock_range(descriptor, 10, 0, os.SEEK_END) and lock_range(descriptor, 10, 0, os.SEEK_END))
+    errors.append(lock_range(descriptor, 10, 0, os.SEEK_END))
 barrier, size = threading.Barrier(8), 0
 for descriptor in descriptors:
     size += os.write(second, bytes(100))
@@ -98,10 +106,10 @@ for descriptor in descriptors:
     os.close(descriptor)
 """
 # Another thread unlocks the range of the first lock.
-UNLOCKING_THREAD_PROGRAM = UNTRACEABLE_PROLOGUE + """
+UNLOCKING_THREAD_PROGRAM = NON_DUMPABLE_PROLOGUE + """
 from concurrent.futures import ThreadPoolExecutor
 os.write(second, bytes(1000))
-assert lock_range(first, 10) == 0 or lock_range(first, 10) == 0
+assert lock_range(first, 10) == 0
 ThreadPoolExecutor().submit(fcntl.lockf, first, fcntl.LOCK_UN, 10).result()
 assert lock_range(second, 10) == 0
 """
@@ -109,7 +117,7 @@ assert lock_range(second, 10) == 0
 LOCAL_CHANGE_PROGRAM = """
 import os, sys
 descriptors = [os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | flag) for flag in [0, 0, os.O_APPEND, 0, 0, 0]]
-""" + UNTRACEABLE_PROLOGUE + """
+""" + NON_DUMPABLE_PROLOGUE + """
 calls = [(os.fstat,), (os.write, b"data"), (os.write, b"data"), (os.ftruncate, 500), (os.ftruncate, 100),
          (os.posix_fallocate, 0, 9000)]
 for descriptor, (function, *arguments) in zip(descriptors, calls):
@@ -191,24 +199,29 @@ def test_append_under_a_file_size_limit_survives_a_late_lease(cluster, limit_tim
     assert path.read_text() == "first\nsecond\n"
 
 
-def test_untraceable_child_gets_no_lock_at_a_stale_end(cluster):
-    assert run_untraceable_program(cluster, UNTRACEABLE_PROGRAM) == 0
+def run_non_dumpable_program(cluster, program):
+    """Returns its exit code."""
+    return subprocess.call([sys.executable, "-c", program, *cluster.get_paths("log")])
 
 
-def test_untraceable_thread_unlocks_the_range_of_another_thread(cluster):
-    assert run_untraceable_program(cluster, UNLOCKING_THREAD_PROGRAM) == 0
+def test_non_dumpable_program_gets_no_lock_at_a_stale_end(cluster):
+    assert run_non_dumpable_program(cluster, NON_DUMPABLE_PROGRAM) == 0
 
 
-def test_untraceable_child_does_not_unlock_at_a_stale_end(cluster):
+def test_non_dumpable_thread_unlocks_the_range_of_another_thread(cluster):
+    assert run_non_dumpable_program(cluster, UNLOCKING_THREAD_PROGRAM) == 0
+
+
+def test_non_dumpable_program_does_not_unlock_at_a_stale_end(cluster):
     (cluster.mounts[0] / "log").write_bytes(bytes(10))
-    assert run_untraceable_program(cluster, UNLOCKING_PROGRAM) == 0
+    assert run_non_dumpable_program(cluster, UNLOCKING_PROGRAM) == 0
 
 
 @pytest.mark.parametrize("program",
                          [RACING_PROGRAM, UNLOCKING_PROGRAM, CONCURRENT_LOCK_PROGRAM, LOCAL_CHANGE_PROGRAM],
                          ids=["race", "empty_file", "concurrent_locks", "local_changes"])
-def test_lock_range_of_an_untraceable_child_starts_at_the_true_end(cluster, program):
-    assert run_untraceable_program(cluster, program) == 0
+def test_lock_range_of_a_non_dumpable_program_starts_at_the_true_end(cluster, program):
+    assert run_non_dumpable_program(cluster, program) == 0
 
 
 @pytest.mark.parametrize("uses_threads", [False, True], ids=["one_thread", "many_threads"])
