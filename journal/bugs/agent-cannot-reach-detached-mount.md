@@ -19,3 +19,5 @@ Still open: a mount that only descriptors or mappings hold, or whose users the d
 | `/proc/PID/fd/N` of a directory | Each failing search would read every descriptor of the machine. |
 
 Tests: the four cases of `test_detached_mounts.py` fail without the fix. `test_sendfile_follows_a_remote_truncation_after_a_lazy_unmount` is an expected failure.
+
+Closed by `fa2fb147`: see [the end of a mount](../end-of-a-mount.md).

@@ -1,4 +1,4 @@
-# The agent repeats a failed search of all processes for each command (open)
+# The agent repeats a failed search of all processes for each command
 
 An independent test of the kernel adapter, model-labelled, found this regression of [the search for a detached mount](agent-cannot-reach-detached-mount.md).
 After `umount -l` under a program that had only descriptors, and one remote truncation, each append took 37 to 68 ms instead of 3 ms, with about 1,000 processes.
@@ -22,3 +22,5 @@ never learned of a remote rename, and created `../result` in the old parent. Slo
 `test_parent_directory_follows_a_remote_rename_just_after_failed_searches` fails with the interval. Left to try: skip only the searches for a size correction that has failed before.
 
 An independent test of that reversal, model-labelled, found a further cost. After an expulsion, each of 1,000 open files caused a search, and remote renames took about 1.1 s among 9,900 processes, against 0.01 s with the interval.
+
+Closed by `fa2fb147`: see [the end of a mount](../end-of-a-mount.md).

@@ -50,3 +50,5 @@ No request tells such a LOOKUP from a new one. `test_mount_follows_a_delayed_ren
 
 An independent test of the search after every rename, model-labelled, lost no mount in 186 renames. Another had lost 28 in 1,242 without it.
 Among 700 visible processes, a directory rename from outside the PID namespace took 33 ms instead of 3.5 ms, and 117 ms without `CAP_SYS_PTRACE`. Other paths through its parent wait as long.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).

@@ -9,3 +9,5 @@ only for descriptors with `O_APPEND` or an `RLIMIT_FSIZE`.
 **Open:** no fix was attempted. That correction could cover every writable descriptor, but a truncation would then wait for the writes in progress of each.
 
 **Test:** `test_copy_within_a_file_succeeds_after_a_remote_truncation_without_the_agent` is expected to fail.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).

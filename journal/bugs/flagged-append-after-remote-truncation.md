@@ -10,3 +10,5 @@ A caller outside writes 5,300 bytes, and another node truncates the file to 2,00
 **Open:** no fix was tried.
 
 **Test:** `test_untraceable_append_with_a_flag_follows_a_remote_truncation_without_the_agent` is expected to fail.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).

@@ -9,3 +9,5 @@ So `assume_credentials` assumes none.
 Nothing was built.
 
 **Test:** `test_group_member_outside_the_pid_namespace_keeps_the_set_group_id_bit`, an expected failure.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).

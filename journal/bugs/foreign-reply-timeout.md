@@ -37,3 +37,5 @@ The delay is the expected failure `KernelCacheTest.AppliedSetattrReplyOfTheThrea
 
 **Tests:** `test_inode_lock_after_an_attribute_change_does_not_deadlock_with_a_remote_append` and `KernelCacheTest.AnnouncementWaitsExactlyUntilTheThreadId0HasAppliedItsSetattrReply`.
 The second fails without the tag, and `KernelCacheTest.RepeatsRaiseAfterSetattrReplyOfTheThreadId0WithoutTheAgent` without 1ec688b.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).

@@ -28,3 +28,5 @@ Without `futimens`, it returned none in 3 runs of 10 s. The probable cause, whic
 No fix was tried, and a mapping was not tested.
 
 `test_splice_returns_no_zeros_during_attribute_changes_outside_the_pid_namespace` is the expected failure, and failed in 9 of 10 runs.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).

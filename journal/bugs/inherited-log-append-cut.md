@@ -9,3 +9,5 @@ The opener has none, and nobody has written. By reading, the same holds after th
 **Open:** no fix was attempted. A search of the opener's descendants, or of all processes, is left to try. It would add to the duration of a truncation.
 
 **Test:** `test_first_append_to_an_inherited_log_is_not_cut_without_the_agent` is expected to fail.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).

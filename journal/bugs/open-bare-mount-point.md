@@ -16,3 +16,5 @@ where it succeeds in every release. The time before the first start, and after `
 No other option exists. Without a mount, only the local directory decides about the write, and the daemon changes no other file system.
 
 **Test:** `test_write_below_the_mount_point_of_a_stopped_node_fails_or_is_shared`, which is expected to fail.
+
+Closed by `fa2fb147`: see [the end of a mount](../end-of-a-mount.md).

@@ -12,3 +12,5 @@ It never did without the rename, or with the daemon in the initial namespace.
 No fix was attempted, for lack of time. **Left to try:** retain the handle until the kernel has forgotten every node id of the inode.
 
 `test_open_fifo_can_be_changed_after_a_remote_rename_and_a_local_unlink` is the expected failure.
+
+Since `822319f6`, the daemon [refuses this set-up](../unsupported-callers.md).
