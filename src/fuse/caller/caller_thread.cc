@@ -13,7 +13,6 @@
 #include <unistd.h>
 
 #include <climits>
-#include <csignal>
 #include <thread>
 #include <vector>
 
@@ -207,15 +206,6 @@ Result<std::string> CallerThread::read_system_call_file() const {
   if (descriptor < 0) return make_error(errno);
   descriptors[thread_id_] = descriptor;
   return read_proc_file(descriptor, 0);
-}
-
-// The signal 0 only tests the id.
-bool is_task_id_in_use(uint64_t id) {
-  return id != 0 && (kill(static_cast<pid_t>(id), 0) == 0 || errno != ESRCH);
-}
-
-bool is_thread_of_process(uint64_t thread_id, uint64_t process_id) {
-  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0 || errno == EPERM || errno == EACCES;
 }
 
 Result<bool> is_runnable(const CallerThread& thread) {

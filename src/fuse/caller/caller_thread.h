@@ -114,10 +114,6 @@ class CallerThread {
 // arguments of the 64-bit interface. Otherwise returns `call`. Blocks like CallerThread.
 SystemCall translate_i386_call(const CallerThread& thread, SystemCall call);
 
-// Returns true if a thread or a zombie has `id`. This function and the next do not block.
-bool is_task_id_in_use(uint64_t id);
-bool is_thread_of_process(uint64_t thread_id, uint64_t process_id);
-
 // Fails only for a transient reason. A thread that has ended, or that /proc hides, is not runnable.
 Result<bool> is_runnable(const CallerThread& thread);
 

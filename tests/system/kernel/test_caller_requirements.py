@@ -66,7 +66,7 @@ def test_caller_outside_the_pid_namespace_is_refused(cluster, capfd):
     remote = cluster.mounts[0] / "file"
     remote.write_bytes(b"old")
     with run_node_in_pid_namespace(cluster) as (mount, program):
-        program.run_statement(f"descriptor = os.open('{mount}/file', os.O_RDWR)")
+        program.run_statements(f"descriptor = os.open('{mount}/file', os.O_RDWR)")
         descriptor = program.copy_descriptor("descriptor")
         try:
             for function, *arguments in [
@@ -80,17 +80,17 @@ def test_caller_outside_the_pid_namespace_is_refused(cluster, capfd):
             assert os.statvfs(mount).f_blocks > 0
         finally:
             os.close(descriptor)
-        program.run_statement("assert os.pread(descriptor, 10, 0) == b'old'")
+        program.run_statements("assert os.pread(descriptor, 10, 0) == b'old'")
     assert os.listdir(remote.parent) == ["file"] and remote.read_bytes() == b"old"
     assert "run the daemon in the host's PID namespace" in capfd.readouterr().err
 
 
 def test_last_close_outside_the_pid_namespace_releases_a_lock(cluster):
     with run_node_in_pid_namespace(cluster) as (mount, program):
-        program.run_statement(f"descriptor = os.open('{mount}/file', os.O_RDWR | os.O_CREAT)")
-        program.run_statement("fcntl.flock(descriptor, fcntl.LOCK_EX)")
+        program.run_statements(f"descriptor = os.open('{mount}/file', os.O_RDWR | os.O_CREAT)")
+        program.run_statements("fcntl.flock(descriptor, fcntl.LOCK_EX)")
         descriptor = program.copy_descriptor("descriptor")
-        program.run_statement("os.close(descriptor)")
+        program.run_statements("os.close(descriptor)")
         os.close(descriptor)
         with open_descriptor(cluster.mounts[0] / "file") as remote_descriptor:
             fcntl.flock(remote_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -98,8 +98,8 @@ def test_last_close_outside_the_pid_namespace_releases_a_lock(cluster):
 
 def test_refused_caller_detaches_no_nested_mount(cluster):
     with run_node_in_pid_namespace(cluster) as (mount, program):
-        program.run_statement(f"os.mkdir('{mount}/nested'); "
-                              f"assert os.system('mount --types tmpfs test {mount}/nested') == 0")
+        program.run_statements(f"os.mkdir('{mount}/nested'); "
+                               f"assert os.system('mount --types tmpfs test {mount}/nested') == 0")
         with expect_error(errno.EACCES):
             os.stat(mount / "nested")
         assert list_mount_points(mount) == [mount, mount / "nested"]
@@ -110,11 +110,11 @@ def test_refused_caller_detaches_no_nested_mount(cluster):
 def test_application_in_a_container_below_the_daemon_is_served(cluster, options):
     local, remote = cluster.get_paths("log")
     with Program([*PID_NAMESPACE_PREFIX, *options]) as program:
-        program.run_statement(f"descriptor = os.open('{local}', os.O_RDWR | os.O_CREAT)")
+        program.run_statements(f"descriptor = os.open('{local}', os.O_RDWR | os.O_CREAT)")
         remote.write_bytes(b"remote")
-        program.run_statement("os.pwritev(descriptor, [b'flag'], 0, os.RWF_APPEND)")
-        program.run_statement(f"os.pwrite(descriptor, b'x' * {MIB}, 10)")
-        program.run_statement("fcntl.lockf(descriptor, fcntl.LOCK_EX, 10, 0, os.SEEK_END)")
+        program.run_statements("os.pwritev(descriptor, [b'flag'], 0, os.RWF_APPEND)")
+        program.run_statements(f"os.pwrite(descriptor, b'x' * {MIB}, 10)")
+        program.run_statements("fcntl.lockf(descriptor, fcntl.LOCK_EX, 10, 0, os.SEEK_END)")
         with open_descriptor(remote) as descriptor, expect_error(errno.EAGAIN):
             fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, MIB + 10)
     assert remote.read_bytes() == b"remoteflag" + b"x" * MIB

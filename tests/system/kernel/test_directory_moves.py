@@ -74,15 +74,6 @@ def test_path_returns_after_a_rename_during_lookups_of_the_old_name(cluster, ren
             wait_until(lambda: get_cached_path(descriptor) == str(local / target))
 
 
-def try_to_rename(source, target):
-    try:
-        source.rename(target)
-    except OSError as error:
-        assert error.errno == errno.ESTALE
-        return False
-    return True
-
-
 def read_or_fail_with_eio(path):
     try:
         with open(path) as file:
@@ -227,19 +218,6 @@ def test_one_of_equal_renames_on_two_nodes_succeeds(cluster, create_entry):
     create_entry(cluster.mounts[0] / "0")
     local = cluster.mounts[-1]
     verify_equal_renames_are_exclusive(local, cluster.mounts[0])
-
-
-def commit_rename(source, target):
-    """Repeats the rename until it has taken effect. A timeout of its notice releases the move permit."""
-    def is_committed():
-        try:
-            os.rename(source, target)
-        except OSError as error:
-            assert error.errno in (errno.EIO, errno.ENOENT)
-            return error.errno == errno.ENOENT
-        return True
-
-    wait_until(is_committed)
 
 
 def test_concurrent_moves_by_many_threads_of_one_node_do_not_deadlock(cluster):

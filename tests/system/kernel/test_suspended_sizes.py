@@ -329,6 +329,6 @@ def test_writer_of_another_user_without_a_file_size_limit_permits_the_marker(clu
     """The daemon may lack CAP_SYS_RESOURCE, which prlimit needs for such a process."""
     with contextlib.closing(SharedFile(cluster, "file")) as file, Program() as program:
         file.path.chmod(0o666)
-        program.run_statement(f"os.chdir('{file.path.parent}'); os.setuid(65534)")
-        program.run_statement("descriptor = os.open('file', os.O_RDWR)")
+        program.run_statements(f"os.chdir('{file.path.parent}'); os.setuid(65534)")
+        program.run_statements("descriptor = os.open('file', os.O_RDWR)")
         file.extend_until_unwatched()

@@ -1,12 +1,15 @@
 """A daemon stops once its mount namespace has no mount of its root directory."""
 
 import errno
+import functools
+import operator
 import os
 import subprocess
 
 import pytest
 from containers import Program
-from harness import is_process_stopped, list_mount_points, make_command, open_descriptor, wait_until
+from harness import (is_process_stopped, list_mount_points, make_command, open_descriptor, run_concurrently,
+                     wait_until)
 from system_calls import expect_error, open_on_failing_node
 
 MOUNT_NAMESPACE_PREFIX = ["unshare", "--mount"]
@@ -25,14 +28,14 @@ def test_lazy_unmount_fails_the_calls_of_remaining_programs(cluster, command_pre
     (remote / "job/file").write_bytes(b"x" * 10000)
     send_file = "os.sendfile(os.memfd_create('copy'), descriptor, 0, 20000)"
     with Program(command_prefix) as program:
-        program.run_statement(f"os.chdir('{local}/job')")
-        program.run_statement("descriptor = os.open('file', os.O_RDWR | os.O_APPEND)")
-        program.run_statement(send_file)
+        program.run_statements(f"os.chdir('{local}/job')")
+        program.run_statements("descriptor = os.open('file', os.O_RDWR | os.O_APPEND)")
+        program.run_statements(send_file)
         cluster.unmount(0, "--lazy")
         os.truncate(remote / "job/file", 100)
         for statement in [send_file, "os.write(descriptor, b'record')", "os.mkdir('../result')",
                           "fcntl.flock(descriptor, fcntl.LOCK_EX)"]:
-            assert program.get_error_number(statement) == errno.ENOTCONN, statement
+            assert program.get_error(statement) == errno.ENOTCONN, statement
     assert os.listdir(remote) == ["job"] and (remote / "job/file").read_bytes() == b"x" * 100
 
 
@@ -105,3 +108,36 @@ def test_new_daemon_waits_for_the_exit_of_a_paused_one(cluster):
     # The old daemon has cleared the immutable flag before the new one has set it.
     with expect_error(errno.EPERM):
         (mount / "file").touch()
+
+
+def test_lazy_unmounts_during_appends_and_truncations_lose_no_returned_record(cluster):
+    """The remote truncations cause agent commands, which race with each unmount."""
+    local, remote = cluster.mounts
+    (remote / "scratch").touch()
+
+    def append_until_failure(writer_index):
+        with open_on_failing_node(local / f"log-{writer_index}", os.O_RDWR | os.O_CREAT | os.O_APPEND) as log:
+            try:
+                while True:
+                    os.write(log, b"record")
+                    returned_counts[writer_index] += 1
+            except OSError as error:
+                assert error.errno in (errno.ENOTCONN, errno.ECONNABORTED)
+
+    def unmount_after_appends():
+        initial_counts = list(returned_counts)
+        wait_until(lambda: all(map(operator.gt, returned_counts, initial_counts)))
+        cluster.unmount(0, "--lazy")
+
+    def change_size():
+        for size in (10000, 0):
+            os.truncate(remote / "scratch", size)
+
+    returned_counts = [0, 0]
+    for _ in range(10):
+        with open_on_failing_node(local / "scratch"):
+            appenders = [functools.partial(append_until_failure, index) for index in range(2)]
+            run_concurrently([unmount_after_appends, *appenders], background=[change_size])
+        for writer_index, record_count in enumerate(returned_counts):
+            assert (remote / f"log-{writer_index}").read_bytes() == b"record" * record_count
+        cluster.start("node-0")

@@ -105,13 +105,13 @@ def test_append_waits_for_a_holder_outside_the_pid_namespace(cluster):
     remote_path.write_bytes(b"x")
     with (run_node_in_pid_namespace(cluster, "--mount-proc") as (mount, program),
           contextlib.ExitStack() as stack):
-        program.run_statement(f"descriptor = os.open('{mount}/file', os.O_RDONLY)")
+        program.run_statements(f"descriptor = os.open('{mount}/file', os.O_RDONLY)")
         reader = program.copy_descriptor("descriptor")
         stack.callback(os.close, reader)
         with (open_descriptor(remote_path, os.O_WRONLY | os.O_APPEND) as writer,
               run_spinner(reader, "inherited") as pid):
             for _ in range(5):
-                program.run_statement("os.splice(descriptor, os.pipe()[1], 4096, offset_src=0)")
+                program.run_statements("os.splice(descriptor, os.pipe()[1], 4096, offset_src=0)")
                 assert_barrier_has_waited = start_barrier_check(pid)
                 os.write(writer, b"x")
                 assert_barrier_has_waited()

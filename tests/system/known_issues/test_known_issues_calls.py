@@ -11,13 +11,13 @@ import pytest
 import timeouts_support
 from fuse_io_uring_support import REMOTE_DATA
 from fuse_split_calls_support import stop_node_during_split_call
-from harness import KIB, MIB, open_descriptor, run_concurrently
+from harness import KIB, MIB, open_descriptor
 from inode_locks import hold_inode_lock
 from known_issue_support import mark_known_issue
 from limited_appends_support import APPEND_FLAGS, append_under_limit
 from node_id_modes import stop_agents
 from system_calls import open_on_failing_node
-from timeouts_support import PAUSED_NODE_SETTINGS, STALL_DURATION, run_with_alternating_stalls
+from timeouts_support import PAUSED_NODE_SETTINGS, run_with_alternating_stalls
 
 
 REQUEST_SIZE = 128 * KIB
@@ -74,28 +74,6 @@ def test_split_call_of_a_killed_node_gives_its_full_count_or_an_error(cluster, i
 
         call = stop_node_during_split_call(cluster, executor, transfer_data, signal.SIGKILL)
         assert isinstance(call.exception(), OSError) or call.result() == len(data)
-
-
-def count_outlasted_stalls(cluster, function):
-    """Returns the number of stalls of all block servers that have ended during `function`."""
-    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
-    stall_count = 0
-
-    def stall_requests():
-        nonlocal stall_count
-        if stall_count < MAX_STALL_COUNT:
-            cluster.pause(*block_servers)
-            time.sleep(STALL_DURATION)
-            cluster.resume(*block_servers)
-            stall_count += 1
-        time.sleep(0.02)
-
-    def call_function():
-        with contextlib.suppress(OSError):
-            function()
-        return stall_count
-
-    return run_concurrently([call_function], background=[stall_requests])[0]
 
 
 @mark_known_issue("the requests of a path with .. equal those of a loop of calls, and none is a stall")

@@ -5,49 +5,30 @@ import os
 import signal
 import socket
 import subprocess
-import sys
 from pathlib import Path
 
 from harness import list_children, make_command, wait_until
+from lost_locks_support import Interpreter
 
 # Keeps the mount namespace, so that the test sees the mounts.
 PID_NAMESPACE_PREFIX = ["unshare", "--pid", "--kill-child"]
-# Executes each line of its input, and prints 0 or the errno value.
-STATEMENT_RUNNER = """
-import fcntl, os, socket, sys
-for line in sys.stdin:
-    try:
-        exec(line)
-        print(0, flush=True)
-    except OSError as error:
-        print(error.errno, flush=True)
-"""
 
 
-class Program(contextlib.AbstractContextManager):
-    """A Python interpreter that is started with `command_prefix`, and runs one statement at a time."""
+class Program(Interpreter):
+    """An Interpreter that can pass descriptors to the test process."""
 
     def __init__(self, command_prefix=()):
         self._socket, self._peer_socket = socket.socketpair()
-        self._process = subprocess.Popen([*command_prefix, sys.executable, "-c", STATEMENT_RUNNER], text=True,
-                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                         pass_fds=[self._peer_socket.fileno()])
+        super().__init__("/", command_prefix, pass_fds=[self._peer_socket.fileno()])
 
-    def __exit__(self, *_):
+    def __exit__(self, *exception):
         with self._socket, self._peer_socket:
-            self._process.communicate()
-
-    def get_error_number(self, statement):
-        print(statement, file=self._process.stdin, flush=True)
-        return int(self._process.stdout.readline())
-
-    def run_statement(self, statement):
-        assert self.get_error_number(statement) == 0, statement
+            super().__exit__(*exception)
 
     def copy_descriptor(self, variable_name):
-        """Returns a descriptor of the test process for the descriptor that the program has in a variable."""
-        self.run_statement(f"socket.send_fds(socket.socket(fileno=os.dup({self._peer_socket.fileno()})), "
-                           f"[b'x'], [{variable_name}])")
+        """Returns a copy of the descriptor that the program has in the variable `variable_name`."""
+        peer = f"socket.socket(fileno=os.dup({self._peer_socket.fileno()}))"
+        self.run_statements("import socket", f"socket.send_fds({peer}, [b'x'], [{variable_name}])")
         return socket.recv_fds(self._socket, 1, 1)[1][0]
 
 

@@ -179,23 +179,6 @@ def clear_immutable_flags(directory):
                 fcntl.ioctl(descriptor, FS_IOC_SETFLAGS, struct.pack("i", flags & ~FS_IMMUTABLE_FL))
 
 
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster, mount_point, command_prefix=()):
-    """Yields `mount_point`, whose node runs in a PID namespace that does not contain the callers."""
-    mount_point.mkdir(exist_ok=True)
-    command = ["unshare", "--pid", "--kill-child", *command_prefix,
-               *make_command("mount", cluster.config_path, mount_point)]
-    # LeakSanitizer finds the threads in /proc, so with that of the host it reports their memory as leaked.
-    environment = os.environ | ({} if "--mount-proc" in command else {"LSAN_OPTIONS": "detect_leaks=0"})
-    with subprocess.Popen(command, env=environment) as node:
-        wait_until(lambda: list_mount_points(mount_point) or node.poll() is not None)
-        try:
-            yield mount_point
-        finally:
-            subprocess.run(["umount", "--lazy", mount_point], check=True)
-    assert node.returncode == 0
-
-
 class Cluster:
     """A `gyrefs cluster` directory. Processes are named node-0, manager-0, block-server-0 and so on.
 
@@ -233,13 +216,6 @@ class Cluster:
     def restart(self, name):
         self.kill(name)
         self.start(name)
-
-    def restart_without_tracing(self, name):
-        """Afterwards the process may not read /proc/TID/syscall or the memory of the test."""
-        self.terminate(name)
-        subprocess.run(["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace",
-                        *make_command("cluster", "start", self.directory, name)], check=True)
-        self.run_command("status")
 
     def down(self):
         self.run_command("down")
