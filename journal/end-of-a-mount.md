@@ -24,6 +24,7 @@ A read that overlaps a change of the table can skip lines, so an absence counts 
 An agent's ENODEV covers the 250 ms, and a mount that another one covers. The failed correction must not be acknowledged while the kernel still has the old size and pages. Our first plan was to block the
 agent's command until the caches were empty. But the correction has its own timeout of 4 s, and the shutdown waits up to 5 s for requests, so it would have been acknowledged anyway. The wait is therefore in the listener,
 after the correction. It does not apply to an ordinary SIGTERM, where a local append can wait for that acknowledgement, and the shutdown for that append.
+We missed that the same cycle exists after ENODEV: a test with ten lazy unmounts during appends took 5 s for each. In that case the shutdown now empties the caches before it waits for the requests.
 
 A new daemon must not serve beside the old one, whose lock holders it does not know. It waits for a POSIX lock on one byte of a file in `/run`. That needs no cleanup, and `F_GETLK` gives the
 process id for the log. A `flock` on the mount point was rejected: any user could hold it, and a dead mount hides the directory.

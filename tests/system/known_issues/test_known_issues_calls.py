@@ -19,7 +19,6 @@ from node_id_modes import stop_agents
 from system_calls import open_on_failing_node
 from timeouts_support import PAUSED_NODE_SETTINGS, run_with_alternating_stalls
 
-
 REQUEST_SIZE = 128 * KIB
 MAX_STALL_COUNT = 4
 
