@@ -20,6 +20,11 @@ constexpr Duration kMaxGracePeriod = 2s;
 constexpr Duration kStallReportDuration = 500ms;
 // A watcher that has not fetched the size this long after that report suspends its kernel's size.
 constexpr Duration kSizeSuspensionDelay = 50ms;
+// A metanode answers a query only within this time after it has asked every holder of a write token.
+constexpr Duration kWriterRecallInterval = 8s;
+// A write is logged before its metanode knows of it only if its call has this much time left. So every query
+// after the timeout of that call includes the write (I14).
+constexpr Duration kUnreportedWriteTimeout = 9s;
 // A connection of the bulk lane breaks after this time without a frame, even if its peer answers pings.
 constexpr Duration kBulkStallTimeout = 30s;
 // An append or announcement bypasses a relay that has not answered after this time.
@@ -124,7 +129,7 @@ struct LeaseTiming {
   LeasePeriod disk;
   // The cluster manager's votes, and the upper bound of the lease of each manager member.
   LeasePeriod leader;
-  // A daemon that stops, or the supervisor of a dead one, leaves the changes in progress at least this long.
+  // A metanode may apply a change without the sender's confirmation for this long after it was sent.
   Duration request;
   // A node stops using its lease this long before the end, to leave time for emptying the kernel's caches.
   Duration cache_margin;
@@ -186,6 +191,7 @@ constexpr Duration get_max_stall_duration(const LeaseTiming& timing) {
 // 4 s.
 static_assert(get_max_stall_duration(LeaseTiming(kDefaultLeaseDuration)) < kDefaultOperationTimeout);
 static_assert(kDefaultOperationTimeout + 2 * kMaxGracePeriod < kMaxSystemCallDuration);
+static_assert(add_drift_margin(kWriterRecallInterval) < kUnreportedWriteTimeout);
 static_assert(kMaxDiskLatency < kBulkStallTimeout && kBulkStallTimeout < kDefaultOperationTimeout);
 
 }  // namespace gyrefs::inline base

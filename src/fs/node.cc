@@ -55,11 +55,6 @@ void Node::set_lease_listener(cluster::LeaseListener* listener) {
   if (instance_ != nullptr) instance_->get_context().membership.set_lease_listener(listener);
 }
 
-void Node::set_abort_check(std::function<bool()> check) {
-  abort_check_ = std::move(check);
-  if (instance_ != nullptr) instance_->get_context().request_leases.set_abort_check(abort_check_);
-}
-
 void Node::set_problem(std::string problem) {
   problem_ = std::move(problem);
   if (instance_ != nullptr) instance_->get_context().membership.set_problem(problem_);
@@ -106,13 +101,14 @@ Task<> Node::run_incarnations() {
       const auto membership = co_await cluster::join_cluster(environment, server_, name_, role_);
       const auto instance = std::make_unique<NodeInstance>(environment, *membership, server_);
       const absl::Cleanup end_incarnation = [&] {
+        last_request_lease_end_ =
+            std::max(last_request_lease_end_, instance->get_context().request_leases.get_last_lease_end());
         instance_ = nullptr;
         tasks.cancel();
       };
       instance_ = instance.get();
       set_kernel_cache_listener(listener_);
       set_lease_listener(lease_listener_);
-      set_abort_check(abort_check_);
       set_problem(problem_);
       instance_changed_.notify_all();
       if (service_) tasks.spawn(service_(*instance));
@@ -149,8 +145,13 @@ Task<bool> Node::run_in_instance(Task<> task, TimePoint deadline) {
   co_return completion->is_finished;
 }
 
-Task<> Node::wait_for_write_replays(TimePoint deadline) {
-  while (pending_replay_count_ > 0 && !is_shut_down_ && co_await instance_changed_.wait_until(deadline)) {
+Task<> Node::wait_for_pending_changes(TimePoint deadline) {
+  // A metanode may not know of the expulsion yet.
+  if (GYREFS_GUARD(expelled_request_lease))
+    co_await environment_.runtime.sleep_until(std::min(deadline, last_request_lease_end_));
+  // A logged write whose report was lost appears with the replay.
+  while (pending_replay_count_ > 0 || (is_shut_down_ && GYREFS_GUARD(interrupted_change))) {
+    if (!co_await instance_changed_.wait_until(deadline)) break;
   }
 }
 

@@ -26,9 +26,6 @@ class Node {
 
   void set_kernel_cache_listener(KernelCacheListener* listener);
   void set_lease_listener(cluster::LeaseListener* listener);
-  // `check` returns true once the callers of `run` may have been told of a failure, as after a forced
-  // unmount. No change begins to take effect from then on (I14).
-  void set_abort_check(std::function<bool()> check);
   // As in Membership, for this incarnation and all later ones.
   void set_problem(std::string problem);
   // Returns kNoIncarnation while the node is no member.
@@ -40,6 +37,7 @@ class Node {
   // Called after a read of `inode`. Updates its access time in the background if that is outdated.
   void record_access(InodeId inode);
   // Hands over every role, and leaves the cluster. Bounded in time. Later operations fail with EIO.
+  // Those that it interrupts fail at their deadlines, because this node does not learn of its own recovery.
   Task<> shut_down();
 
   // Runs operation(FileSystem&), which returns Task<Status> or Task<Result<T>>, in the current incarnation,
@@ -53,7 +51,7 @@ class Node {
     const auto result = std::make_shared<std::optional<Value>>();
     if (co_await run_in_instance(execute(std::move(operation), result), deadline))
       co_return std::move(**result);
-    co_await wait_for_write_replays(deadline);
+    co_await wait_for_pending_changes(deadline);
     co_return make_error(EIO, "the operation timed out, or the node was expelled");
   }
   // The deadline is Config::operation_timeout from now.
@@ -78,9 +76,8 @@ class Node {
   Task<bool> wait_for_instance(TimePoint deadline);
   // Returns true if `task` finishes before the deadline and the end of the incarnation.
   Task<bool> run_in_instance(Task<> task, TimePoint deadline);
-  // Waits until the dirty writes of earlier incarnations are replayed, or until `deadline`. The watchers
-  // fetch the size of an unannounced extension only then.
-  Task<> wait_for_write_replays(TimePoint deadline);
+  // Waits until no change of an earlier incarnation can take effect any more, or until `deadline` (I14).
+  Task<> wait_for_pending_changes(TimePoint deadline);
   Task<> watch_write_replay(Incarnation incarnation);
   FileSystem& get_file_system();
   Task<> confirm_lease();
@@ -92,10 +89,11 @@ class Node {
   Service service_;
   KernelCacheListener* listener_ = nullptr;
   cluster::LeaseListener* lease_listener_ = nullptr;
-  std::function<bool()> abort_check_;
   std::string problem_;
   NodeInstance* instance_ = nullptr;
   Condition instance_changed_;
+  // Of the incarnations that have ended.
+  TimePoint last_request_lease_end_ = TimePoint::min();
   // The expelled incarnations that had dirty writes, and are not known to be recovered.
   size_t pending_replay_count_ = 0;
   bool is_shut_down_ = false;

@@ -19,11 +19,10 @@ struct NodeContext : Environment {
   RequestLeases& request_leases;
   MetadataAdmission& metadata_admission;
 
-  // Fails once the deadline of Node::run has passed, or after an abort. A change calls it while it holds the
-  // pins and locks that order it, and keeps every observer waiting from then until it is durable (I14).
+  // Fails once the deadline of Node::run has passed. A change needs ChangeAdmission before it takes effect.
   Task<Status> check_deadline() const {
     const TimePoint deadline = co_await GetCallDeadline();
-    if (!request_leases.has_call_failed(deadline) || !GYREFS_GUARD(call_deadline)) co_return Status();
+    if (runtime.get_time() < deadline || !GYREFS_GUARD(call_deadline)) co_return Status();
     count_event("probe_late_operation_refused");
     co_return make_error(EIO, "the operation timed out");
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "base/timeouts.h"
@@ -11,16 +10,14 @@ namespace gyrefs::fs {
 
 // Keeps a change that is sent to a metanode from taking effect after its call has failed (I14).
 //
-// The kernel can fail a call at any moment, so no time is safe without a question. While the metanode holds
-// the locks that order the change, it asks the sender whether the call is still in progress
-// (journal/bugs/late-effect-after-abort.md).
+// Each attempt carries a lease, which ends at a time on the metanode's clock: at most LeaseTiming::request
+// after it is sent, and before its call is late. The metanode checks the lease while it holds the locks that
+// order the change. If the lease has ended, it keeps the locks and asks the sender whether the call is still
+// in progress. See docs/internals/timeouts.md.
 class RequestLeases {
  public:
-  // Returns true once every call in progress has failed, or will fail, whatever its deadline.
-  using AbortCheck = std::function<bool()>;
-
-  // The sender's state of one change. The metanode is told that it is in progress until its deadline, an
-  // abort or its destruction.
+  // The sender's state of one change. The metanode is told that it is in progress until its deadline, its
+  // revocation or its destruction.
   class Request {
    public:
     Request(RequestLeases& leases, TimePoint deadline);
@@ -28,39 +25,59 @@ class RequestLeases {
     Request& operator=(const Request&) = delete;
     ~Request() { leases_.deadlines_.erase(id_); }
 
-    // Returns what identifies this change in each of its attempts.
-    proto::RequestLease grant_lease() const;
+    // An attempt with only this id in its lease always needs a confirmation.
+    uint64_t get_id() const { return id_; }
+    // Returns the lease for an attempt that is sent to `metanode` now.
+    proto::RequestLease grant_lease(Incarnation metanode);
+    // Returns once no attempt can begin to take effect. Precedes a failure that is not final for all
+    // attempts.
+    Task<> revoke_lease();
 
    private:
     RequestLeases& leases_;
     const uint64_t id_;
+    const TimePoint deadline_;
+    TimePoint lease_end_ = TimePoint::min();
   };
 
   RequestLeases(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
 
-  void set_abort_check(AbortCheck check) { abort_check_ = std::move(check); }
-  // Returns true if the call of this node that has `deadline` may have failed.
-  bool has_call_failed(TimePoint deadline) const;
-  // Returns true if that call has used so much of its time that an extension needs a report to the watchers
-  // before it takes effect: SizeNotifier::report_late_change.
+  // Reads the clock of `metanode` unless a recent sample exists. Without one, a lease has ended on arrival.
+  Task<> sample_clock(Incarnation metanode);
+  // Returns the time at which every lease that was granted so far has ended.
+  TimePoint get_last_lease_end() const { return last_lease_end_; }
+  // Returns true if the call of this node that has `deadline` has used so much of its time that the watchers
+  // must be told of an extension before it takes effect.
   bool is_call_late(TimePoint deadline) const;
 
   // For the metanode, which keeps its locks from before the call until the change is applied. Fails with
   // kRequestExpired if the sender's call has failed, and with kUnreachable if the sender does not answer.
-  // Otherwise returns is_call_late.
+  // Otherwise returns the sender's is_call_late.
   Task<Result<bool>> check_lease(Incarnation sender, const proto::RequestLease& lease);
+  // Returns true if `lease` has not ended, so that check_lease would return false without a message.
+  bool is_unexpired(const proto::RequestLease& lease) const;
 
  private:
+  // The clock of a member showed `remote_time` at `local_time` or earlier.
+  struct ClockSample {
+    TimePoint remote_time;
+    TimePoint local_time;
+  };
+
+  TimePoint get_late_time(TimePoint deadline) const;
   proto::ConfirmChangeReply get_confirmation(uint64_t request_id) const;
+  Task<Result<proto::ReadClockReply>> report_clock(const proto::ReadClockRequest& request,
+                                                   rpc::CallContext& call);
   Task<Result<proto::ConfirmChangeReply>> confirm_change(const proto::ConfirmChangeRequest& request,
                                                          rpc::CallContext& call);
 
   Environment environment_;
   cluster::Membership& membership_;
-  AbortCheck abort_check_;
+  std::map<Incarnation, ClockSample> clock_samples_;
   // By request id.
   std::map<uint64_t, TimePoint> deadlines_;
   uint64_t last_request_id_ = 0;
+  TimePoint last_lease_end_ = TimePoint::min();
   rpc::RpcService service_;
 };
 

@@ -10,6 +10,8 @@ add_test(NAME simulation COMMAND simulate --seeds 400)
 add_test(NAME simulation_without_faults COMMAND simulate --seeds 50 --no-faults)
 add_test(NAME simulation_with_delays COMMAND simulate --seed 5000 --seeds 150 --delays)
 add_test(NAME simulation_with_timeouts COMMAND simulate --seed 6000 --seeds 150 --timeouts)
+add_test(NAME simulation_with_timeouts_and_request_leases
+         COMMAND simulate --seed 6500 --seeds 150 --timeouts --operation-timeout 1)
 add_test(NAME simulation_is_deterministic COMMAND simulate --seed 1000 --seeds 20 --check-determinism)
 add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 add_test(NAME simulation_of_700_nodes_with_full_metadata COMMAND simulate --fill-nodes 700)

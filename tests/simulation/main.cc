@@ -83,6 +83,8 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_flag("!--no-faults", options.has_faults, "Inject no fault");
   app.add_flag("--delays", options.has_delays, "Delay coroutines at random suspension points");
   app.add_flag("--timeouts", options.has_short_timeouts, "Give most calls a short random timeout");
+  app.add_option("--operation-timeout", options.operation_timeout_seconds,
+                 "In seconds. With --timeouts, a call is late once less than half of this is left");
   app.add_option("--disable-guard", guard_name, "Disable a guard, and succeed once a seed detects that");
   app.add_flag("--fail-fast", stops_at_failure, "Start no further seed after a violation");
   app.add_flag("--counters", prints_counters, "Print how often each path ran, and in how many seeds");

@@ -64,7 +64,7 @@ class Scenario {
     config.fault_tolerance = pick({0U, 1U, 1U, 1U, 2U, 2U});
     if (options_.has_lasting_slow_disk) config.fault_tolerance = std::max(config.fault_tolerance, 1U);
     config.max_data_shards = pick({1U, 2U, 4U, 4U});
-    config.operation_timeout = 1h;
+    config.operation_timeout = options_.operation_timeout_seconds * 1s;
     config.flush_interval = pick<Duration>({5ms, 100ms, 100ms, 3s});
     config.logged_payload_limit = pick({uint64_t{64}, 4 * kKiB, 16 * kKiB});
     config.logged_shard_limit = pick({uint64_t{0}, 4 * kKiB, 4 * kKiB, 32 * kKiB});

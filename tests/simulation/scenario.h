@@ -13,6 +13,9 @@ struct ScenarioOptions {
   bool has_faults = true;
   bool has_delays = false;
   bool has_short_timeouts = false;
+  // The calls have their own deadlines, so this only selects those that are late:
+  // RequestLeases::is_call_late.
+  uint32_t operation_timeout_seconds = 3600;
   // Selects the smallest metadata areas, and a workload that fills them. One seed in 16 does so anyway.
   bool fills_metadata = false;
   // Every seed adds and removes disks, and not one in five.

@@ -89,16 +89,15 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
   const token::TokenPin open_pin =
       co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kOpen), token::TokenMode::kRead);
   CO_RETURN_IF_ERROR(co_await context_.check_deadline());
-  const RequestLeases::Request leased_request(context_.request_leases, co_await GetCallDeadline());
+  RequestLeases::Request leased_request(context_.request_leases, co_await GetCallDeadline());
   request.set_name(std::move(name));
   *request.mutable_caller() = serialize_credentials(caller);
   request.set_sequence(++last_sequence_);
-  *request.mutable_lease() = leased_request.grant_lease();
-  const auto prepare_attempt = [](proto::DirectoryChangeRequest& attempt, bool is_in_doubt) {
-    attempt.set_is_retry(is_in_doubt);
-  };
-  CO_ASSIGN_OR_RETURN(auto reply, co_await call_metanode<proto::DirectoryChangeReply>(
-                                      context_, *inode, std::move(request), prepare_attempt));
+  co_await sample_metanode_clock(context_, *inode);
+  bool has_attempt_in_doubt = false;
+  CO_ASSIGN_OR_RETURN(auto reply,
+                      co_await send_leased_change<proto::DirectoryChangeReply>(
+                          context_, *inode, std::move(request), leased_request, has_attempt_in_doubt));
   if (reply.error_code() != 0) co_return make_error(reply.error_code());
   co_return reply;
 }

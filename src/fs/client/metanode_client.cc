@@ -2,6 +2,23 @@
 
 namespace gyrefs::fs {
 
+Task<> sample_metanode_clock(const NodeContext& context, CachedInode& inode) {
+  if (inode.metanode == kNoIncarnation || !context.is_active(inode.metanode))
+    inode.metanode = co_await context.tokens.locate_metanode(inode.id);
+  const auto remote_wait = context.tokens.begin_remote_wait();
+  remote_wait->inode = inode.id;
+  remote_wait->is_metanode_call = true;
+  remote_wait->peer = inode.metanode;
+  co_await context.request_leases.sample_clock(inode.metanode);
+}
+
+Task<Status> request_writer_recall(const NodeContext& context, CachedInode& inode) {
+  context.count_event("writer_recall_request_count");
+  co_return (
+      co_await call_metanode<proto::MetanodeAcknowledgement>(context, inode, proto::WriterRecallRequest()))
+      .status();
+}
+
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
                         std::vector<proto::WriteRecord> records) {
   proto::WriteBatchRequest request;
@@ -17,6 +34,8 @@ Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnat
     if (has_error(reply, ESTALE)) break;
     context.logger.error("inode {}: cannot apply a write batch: {}", inode.id, reply.status().ToString());
   }
+  // An earlier attempt may have been applied. The deletion frees its extents too, and a second free is
+  // harmless.
   context.count_event("probe_batch_for_deleted_inode");
   if (!extents.empty()) co_await context.extents.free(std::move(extents));
 }

@@ -42,6 +42,27 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
   return call_metanode<Reply>(context, inode, std::move(request), [](Request&, bool) {});
 }
 
+// Samples the clock of the metanode of `inode`, so that the next attempt gets a request lease.
+Task<> sample_metanode_clock(const NodeContext& context, CachedInode& inode);
+
+// Like call_metanode, for a change whose attempts get their leases from `leased_request`. Sets
+// `has_attempt_in_doubt` if an attempt got no reply. After an error, no attempt begins to take effect (I14).
+template <typename Reply, typename Request>
+Task<Result<Reply>> send_leased_change(const NodeContext& context, CachedInode& inode, Request request,
+                                       RequestLeases::Request& leased_request, bool& has_attempt_in_doubt) {
+  const auto prepare_attempt = [&](Request& attempt, bool is_in_doubt) {
+    has_attempt_in_doubt |= is_in_doubt;
+    if constexpr (requires { attempt.is_retry(); }) attempt.set_is_retry(has_attempt_in_doubt);
+    *attempt.mutable_lease() = leased_request.grant_lease(inode.metanode);
+  };
+  Result<Reply> reply = co_await call_metanode<Reply>(context, inode, std::move(request), prepare_attempt);
+  if (!reply.ok() && has_attempt_in_doubt) co_await leased_request.revoke_lease();
+  co_return reply;
+}
+
+// Returns once the next query of the size of `inode` will ask every holder of a write token.
+Task<Status> request_writer_recall(const NodeContext& context, CachedInode& inode);
+
 // Applies the `records` of `writer` at the metanode, exactly once, or frees their extents if the inode is
 // deleted. The metanode salvages an unreadable inode, so only a failover or further damage makes it retry.
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,

@@ -119,7 +119,7 @@ Task<Result<Preallocator::MissingSpace>> Preallocator::try_to_complete(InodeRefe
   MappingMessages holes;
   for (Range remainder = range; !remainder.is_empty();) {
     CO_ASSIGN_OR_RETURN(const auto allocation, co_await fetch_allocation(context_, *inode, remainder));
-    CO_RETURN_IF_ERROR(co_await publisher_.admit_write(inode));
+    CO_RETURN_IF_ERROR(co_await admission_.admit_write(inode));
     remainder.begin = allocation.end();
     for (const proto::FileMapping& hole : allocation.unallocated_ranges()) {
       missing.byte_count += hole.length();
@@ -143,7 +143,7 @@ Task<Status> Preallocator::run_steps(InodeReference inode, Range range, UnusedEx
     co_await flusher_.flush(inode);
     CO_ASSIGN_OR_RETURN(const auto allocation, co_await fetch_allocation(context_, *inode, range));
     const Range step{std::exchange(range.begin, allocation.end()), allocation.end()};
-    CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+    CO_RETURN_IF_ERROR(co_await admission_.admit_write(inode));
     co_await log_preallocations(inode, step, assign_space(allocation.unallocated_ranges(), unused));
   }
   co_return Status();
@@ -159,9 +159,9 @@ Task<Status> Preallocator::reserve_and_replace(InodeReference inode, Range range
     finished->set();
   };
   CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(*inode));
-  CO_ASSIGN_OR_RETURN(const auto hole_reservation,
-                      co_await context_.metadata_admission.reserve_for_write(
-                          block::MetadataUse::kDeallocation, inode->id, kMaxStepSize));
+  CO_ASSIGN_OR_RETURN(
+      const auto hole_reservation,
+      co_await admission_.reserve_for_write(block::MetadataUse::kDeallocation, inode->id, kMaxStepSize));
   const auto reserve_space = [&](uint64_t byte_count, bool allows_overdraft) -> Task<Status> {
     if (byte_count == 0) co_return Status();
     CO_ASSIGN_OR_RETURN(const auto extent,
@@ -194,7 +194,7 @@ Task<Status> Preallocator::replace_contents(InodeReference inode, Range range, u
   }
   const std::vector<Range> parts = replacement.ranges.get_ranges();
   CO_RETURN_IF_ERROR(co_await writer_.log_hole(inode, range, minimum_size, parts));
-  CO_RETURN_IF_ERROR(co_await context_.check_deadline());
+  CO_RETURN_IF_ERROR(co_await admission_.admit_write(inode));
   MappingMessages holes;
   for (const Range part : parts) Mapping{.range = part}.serialize(*holes.Add());
   co_await log_preallocations(inode, range, assign_space(holes, unused));
@@ -237,7 +237,7 @@ Task<> Preallocator::reclaim_overdraft() {
 }
 
 Task<Result<block::MetadataReservation>> Preallocator::reserve_metadata(const CachedInode& inode) {
-  return context_.metadata_admission.reserve_for_write(block::MetadataUse::kGrowth, inode.id, kMaxStepSize);
+  return admission_.reserve_for_write(block::MetadataUse::kGrowth, inode.id, kMaxStepSize);
 }
 
 Task<> Preallocator::log_preallocations(InodeReference inode, Range range,

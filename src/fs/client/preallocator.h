@@ -10,8 +10,9 @@ namespace gyrefs::fs {
 // Reserves space for the holes of a file range, so that their first write does not fail with ENOSPC.
 class Preallocator {
  public:
-  Preallocator(const NodeContext& context, FileWriter& writer, Flusher& flusher, SizePublisher& publisher)
-      : context_(context), writer_(writer), flusher_(flusher), publisher_(publisher) {}
+  Preallocator(const NodeContext& context, FileWriter& writer, Flusher& flusher, SizePublisher& publisher,
+               ChangeAdmission& admission)
+      : context_(context), writer_(writer), flusher_(flusher), publisher_(publisher), admission_(admission) {}
 
   // Fails with ENOSPC, and changes nothing, unless there is space for all holes that are not preallocated
   // yet. Raises the size to `minimum_size` at a time at which all of them are.
@@ -72,6 +73,7 @@ class Preallocator {
   FileWriter& writer_;
   Flusher& flusher_;
   SizePublisher& publisher_;
+  ChangeAdmission& admission_;
   // Each is set at the end of its reserve_and_replace.
   std::list<std::shared_ptr<Event>> replacements_;
 };

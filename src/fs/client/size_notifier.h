@@ -17,12 +17,19 @@ class SizeNotifier {
  public:
   using Replies = std::vector<proto::SizeNoticeReply>;
 
-  struct UnblockRecalls {
-    void operator()(SizePublication* publication) const;
-    InodeReference inode;
+  // This node answers the recalls of an inode that arrive during the life of this object only after its end.
+  // A change keeps one until it is dirty or has the inode lock.
+  class RecallBlock {
+   public:
+    explicit RecallBlock(InodeReference inode);
+    RecallBlock(const RecallBlock&) = delete;
+    RecallBlock& operator=(const RecallBlock&) = delete;
+    ~RecallBlock();
+
+   private:
+    const InodeReference inode_;
+    const std::shared_ptr<Event> ended_ = std::make_shared<Event>();
   };
-  // While it exists, this node answers no recall of an inode.
-  using RecallBlock = std::unique_ptr<SizePublication, UnblockRecalls>;
 
   SizeNotifier(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes, Flusher& flusher,
                SizeSuspender& suspender);
@@ -32,9 +39,8 @@ class SizeNotifier {
   // Informs the SizeSuspender of each node that has `inode` open, this one first. Does not need the metanode.
   Task<> report_stalled_change(InodeId inode);
   // Like report_stalled_change, for a change that has yet to take effect, and could time out before its
-  // announcement. The caller has a write pin and no inode lock. It keeps the result until the change is dirty
-  // or has that lock, so that each watcher's fetch of the size waits for the change.
-  Task<RecallBlock> report_late_change(InodeReference inode);
+  // announcement. The caller has a write pin, a RecallBlock and no inode lock.
+  Task<> report_late_change(InodeId inode);
   // Returns once each other node that has `inode` open for writing has passed the announced `version` to its
   // kernel, or is expelled. Such a node need not watch, but its kernel checks appends against the cached
   // size.

@@ -17,6 +17,8 @@ class SizeRefresher {
   Task<Status> refresh_size_after_grant(InodeReference inode);
   // Passes the current size to the kernel, if the file is open for reading.
   Task<Status> fetch_size(InodeReference inode);
+  // The same, but also waits for the changes in progress of which the metanode knows nothing.
+  Task<Status> fetch_size_from_all_writers(InodeReference inode);
 
  private:
   Task<> watch_recoveries();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/client/change_admission.h"
 #include "fs/client/metadata_reader.h"
 #include "fs/metanode/inode_owner.h"
 
@@ -9,13 +10,14 @@ namespace gyrefs::fs {
 class AttributeEditor {
  public:
   AttributeEditor(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
-                  MetadataReader& metadata, SizeNotifier& notifier)
+                  MetadataReader& metadata, SizeNotifier& notifier, ChangeAdmission& admission)
       : context_(context),
         inodes_(inodes),
         owner_(owner),
         flusher_(flusher),
         metadata_(metadata),
-        notifier_(notifier) {}
+        notifier_(notifier),
+        admission_(admission) {}
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes, Credentials caller);
   Task<Result<CheckedMode>> clear_privileges(InodeReference inode, Credentials caller);
@@ -32,6 +34,7 @@ class AttributeEditor {
   Flusher& flusher_;
   MetadataReader& metadata_;
   SizeNotifier& notifier_;
+  ChangeAdmission& admission_;
 };
 
 }  // namespace gyrefs::fs

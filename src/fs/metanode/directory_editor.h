@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/client/change_admission.h"
 #include "fs/client/metadata_reader.h"
 #include "fs/metanode/directory.h"
 
@@ -9,8 +10,14 @@ namespace gyrefs::fs {
 // logs one transaction.
 class DirectoryEditor {
  public:
-  DirectoryEditor(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, MetadataReader& metadata)
-      : context_(context), inodes_(inodes), owner_(owner), metadata_(metadata), tasks_(context.tasks) {}
+  DirectoryEditor(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, MetadataReader& metadata,
+                  ChangeAdmission& admission)
+      : context_(context),
+        inodes_(inodes),
+        owner_(owner),
+        metadata_(metadata),
+        admission_(admission),
+        tasks_(context.tasks) {}
 
   Task<Result<proto::DirectoryChangeReply>> execute(Incarnation sender,
                                                     const proto::DirectoryChangeRequest& request);
@@ -34,6 +41,7 @@ class DirectoryEditor {
   InodeCache& inodes_;
   InodeOwner& owner_;
   MetadataReader& metadata_;
+  ChangeAdmission& admission_;
   uint32_t allocated_count_ = 0;
   TaskGroup tasks_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/client/change_admission.h"
 #include "fs/metanode/inode_owner.h"
 #include "fs/metanode/size_announcer.h"
 #include "runtime/batcher.h"
@@ -11,7 +12,7 @@ namespace gyrefs::fs {
 class SizeResolver {
  public:
   SizeResolver(const NodeContext& context, InodeOwner& owner, SizeNotifier& notifier,
-               SizeAnnouncer& announcer);
+               SizeAnnouncer& announcer, ChangeAdmission& admission);
 
   // Returns the size at one moment during the call. Waits for no watcher, so the caller may hold a pin.
   Task<Result<SizeVersion>> resolve_size(InodeId id, Incarnation caller);
@@ -22,6 +23,8 @@ class SizeResolver {
                                                        Incarnation caller);
   // Returns once no other node can extend the file without an announcement to `caller`.
   Task<Result<proto::WatchReply>> add_watcher(const proto::WatchRequest& request, Incarnation caller);
+  // Makes each query that starts from now on include the changes of all current holders of a write token.
+  Task<Status> schedule_writer_recall(InodeId id);
 
  private:
   struct Query {
@@ -34,6 +37,7 @@ class SizeResolver {
   Task<Result<Query>> run_query(InodeId id, bool needs_times);
   Task<Status> run_round(InodeId id, const Batcher<Query, InodeId>::Batch& queries);
   Task<Result<proto::DirtyState>> recall_delegations(LockedInode& inode, bool needs_times);
+  bool is_writer_recall_due(const SizeState& state) const;
   std::set<Incarnation> select_writers(const LockedInode& inode, bool needs_times) const;
   Task<Status> commit_times(LockedInode& inode);
 
@@ -41,6 +45,7 @@ class SizeResolver {
   InodeOwner& owner_;
   SizeNotifier& notifier_;
   SizeAnnouncer& announcer_;
+  ChangeAdmission& admission_;
   Batcher<Query, InodeId> batcher_;
 };
 

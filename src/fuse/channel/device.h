@@ -87,8 +87,6 @@ class Device {
   // True if an invalidation makes the kernel drop the attributes in the replies to its earlier requests.
   bool can_drop_attribute_replies() const { return minor_version_ >= 32; }
   int get_descriptor() const { return descriptor_; }
-  // Returns false once the kernel has begun to fail all requests, as in a forced unmount.
-  bool is_connected() const;
   const std::shared_ptr<SharedState>& get_shared_state() const { return shared_state_; }
   size_t get_max_request_size() const { return buffers_->get_max_request_size(); }
   // Fails with EAGAIN if the descriptor is non-blocking and no request waits, and with ENODEV after the end

@@ -11,16 +11,11 @@ class RequestServer {
  public:
   // The coroutines belong to `parent_tasks`, because they outlast the tasks of `context` in a shutdown.
   RequestServer(const HandlerContext& context, TaskGroup* parent_tasks, std::shared_ptr<Device> device)
-      : context_(context), device_(std::move(device)), request_tasks_(parent_tasks) {
-    context.node.set_abort_check([weak_device = std::weak_ptr(device_)] {
-      const std::shared_ptr<Device> live_device = weak_device.lock();
-      return live_device == nullptr || !live_device->is_connected();
-    });
-  }
+      : context_(context), device_(std::move(device)), request_tasks_(parent_tasks) {}
 
   void dispatch_request(Request request);
 
-  // The steps of a shutdown. A refused or cancelled request fails with ENOTCONN.
+  // The steps of a shutdown. A refused request fails with ENOTCONN.
   // This one also ends the waits that have no deadline.
   void refuse_new_requests();
   // Closes each open file like a RELEASE request.
@@ -29,6 +24,8 @@ class RequestServer {
   Task<bool> wait_for_requests();
   // Like wait_for_requests, but gives up after `timeout` without a further request of a split call.
   Task<> wait_for_split_calls(Duration timeout);
+  // Fails the requests in progress with ENOTCONN, except the changes that can still take effect. Those stay
+  // unanswered and listed in SharedState.
   void cancel_requests() { request_tasks_.cancel(); }
   // True if so many RELEASE requests are in progress that the kernel may not have queued further ones.
   bool may_have_withheld_releases() const;

@@ -89,10 +89,15 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
 
     // Marks a change, which can take effect after the daemon's death, but not after `deadline`.
     void set_change_deadline(TimePoint deadline);
+    // As in list_requests.
+    TimePoint get_failure_time() const;
+    // Keeps the request listed after the destruction of this object.
+    void leave_to_supervisor() { is_left_to_supervisor_ = true; }
 
    private:
     SharedState& state_;
     const size_t index_;
+    bool is_left_to_supervisor_ = false;
   };
   // Returns the unique ids of the listed requests, by the time from which they can be failed without a later
   // effect. That is TimePoint::min() for all but the changes.

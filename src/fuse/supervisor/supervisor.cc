@@ -70,6 +70,17 @@ Status Supervisor::start() {
   return {};
 }
 
+void Supervisor::hand_over_changes() {
+  const size_t change_count = state_->list_requests().size();
+  if (change_count == 0) return;
+  environment_.logger.warn(
+      "{} changes are still in progress; the supervisor fails them after the recovery of this node",
+      change_count);
+  tasks_.cancel();
+  socket_.close();
+  process_id_ = 0;
+}
+
 Task<> Supervisor::stop() {
   GYREFS_CHECK(are_caches_empty_);
   tasks_.cancel();

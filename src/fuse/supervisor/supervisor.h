@@ -22,8 +22,12 @@ class Supervisor : public cluster::LeaseListener {
              std::function<void()> on_renewal);
 
   Status start();
-  // Follows end_lease. Waits for the end of the process and of all invalidations, during which requests must
-  // still be answered. Without this call, the process treats the destruction as the daemon's exit.
+  // Follows end_lease and the cancellation of the requests. If changes are left unanswered, the process acts
+  // as after the daemon's exit from now on, and outlives the daemon until it has failed them (I14).
+  void hand_over_changes();
+  // Follows end_lease. Ends the process unless it has got changes, and waits for the end of all
+  // invalidations, during which requests must still be answered. Without this call, the process treats the
+  // destruction as the daemon's exit.
   Task<> stop();
 
   // For a shutdown. From now on the lease of the kernel's caches can only be shortened.

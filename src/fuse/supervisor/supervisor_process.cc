@@ -114,6 +114,9 @@ class SupervisorProcess {
       }
       std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
     }
+    // A daemon that has handed its changes over keeps the connection open, and may wait for their kernel
+    // locks.
+    fail_listed_requests(TimePoint::max());
     close(arguments_.device);
   }
 
@@ -144,14 +147,18 @@ class SupervisorProcess {
     return !requests_.empty() && (is_replay_pending_ || time_since_exit < timing_.request) && is_connected();
   }
 
+  void fail_listed_requests(TimePoint max_failure_time) {
+    for (; !requests_.empty() && requests_.begin()->first <= max_failure_time;
+         requests_.erase(requests_.begin()))
+      write_reply(arguments_.device, requests_.begin()->second, make_error(ECONNABORTED)).IgnoreError();
+  }
+
   // The other requests that the daemon has read fail when this process closes the device.
   void fail_requests() {
     const Reply error = make_error(ENOTCONN);
     for (const PageRead& page_read : state_->list_page_reads())
       write_reply(arguments_.device, page_read.unique, error).IgnoreError();
-    for (; !requests_.empty() && requests_.begin()->first <= get_boot_time();
-         requests_.erase(requests_.begin()))
-      write_reply(arguments_.device, requests_.begin()->second, make_error(ECONNABORTED)).IgnoreError();
+    fail_listed_requests(get_boot_time());
     for (int count = 0; count < kMaxRequestCountPerStep; ++count) {
       if (read(arguments_.device, buffer_.data(), buffer_.size()) < 0) break;
       fuse_in_header header{};

@@ -1,4 +1,4 @@
-"""The supervisor fails a write of a killed daemon only after the replay of the daemon's log (I14)."""
+"""The supervisor fails a write of a killed or stopped daemon only after the replay of its log (I14)."""
 
 import errno
 import os
@@ -66,6 +66,22 @@ def test_write_fails_only_after_the_replay(make_cluster):
             os.statvfs(cluster.mounts[0])
         assert error.value.errno == errno.ENOTCONN
         os.kill(supervisor, signal.SIGTERM)
+        time.sleep(LEASE_SECONDS)
+        assert writer.poll() is None
+    finally:
+        cluster.resume(*cluster.pids)
+    assert_write_fails(writer, supervisor)
+    path = cluster.mounts[1] / "file"
+    size = path.stat().st_size
+    cluster.start("node-0")
+    assert len(path.read_bytes()) == size
+
+
+@pytest.mark.sanitizer
+def test_stopped_daemon_leaves_its_write_to_the_supervisor(make_cluster):
+    cluster, writer, supervisor = start_blocked_write(make_cluster)
+    try:
+        cluster.terminate("node-0")
         time.sleep(LEASE_SECONDS)
         assert writer.poll() is None
     finally:

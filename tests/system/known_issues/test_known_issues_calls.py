@@ -2,21 +2,17 @@
 
 import contextlib
 import os
-import random
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import timeouts_support
 from fuse_io_uring_support import REMOTE_DATA
-from fuse_split_calls_support import stop_node_during_split_call
 from harness import KIB, MIB, open_descriptor
 from inode_locks import hold_inode_lock
 from known_issue_support import mark_known_issue
 from limited_appends_support import APPEND_FLAGS, append_under_limit
 from node_id_modes import stop_agents
-from system_calls import open_on_failing_node
 from timeouts_support import PAUSED_NODE_SETTINGS, run_with_alternating_stalls
 
 REQUEST_SIZE = 128 * KIB
@@ -56,23 +52,6 @@ def test_append_after_a_remote_truncation_is_not_cut_if_the_correction_stalls(cl
             os.truncate(remote, 0)
             append_under_limit(descriptor)
     assert remote.read_bytes() == b"record"
-
-
-@mark_known_issue("the kernel drops an error once it has transferred bytes")
-@pytest.mark.parametrize("is_write", [True, False], ids=["write", "read"])
-def test_split_call_of_a_killed_node_gives_its_full_count_or_an_error(cluster, is_write):
-    local, remote = cluster.get_paths("file")
-    data = random.Random(1).randbytes(8 * MIB)
-    remote.write_bytes(b"x" if is_write else data)
-    with open_on_failing_node(local) as descriptor, ThreadPoolExecutor(1) as executor:
-        os.pread(descriptor, 1, 0)
-        os.pwrite(descriptor, data[:1], 0)
-
-        def transfer_data():
-            return os.pwrite(descriptor, data, 0) if is_write else len(os.pread(descriptor, len(data), 0))
-
-        call = stop_node_during_split_call(cluster, executor, transfer_data, signal.SIGKILL)
-        assert isinstance(call.exception(), OSError) or call.result() == len(data)
 
 
 @mark_known_issue("the requests of a path with .. equal those of a loop of calls, and none is a stall")

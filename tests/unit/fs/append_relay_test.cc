@@ -42,14 +42,11 @@ TEST_F(AppendRelayTest, RelayForwardsAnAppendBeforeTheReplyToAnEarlierOne) {
   const auto congested = start_append(relay_, "congested ");
   wait_until([&] { return congested->has_value(); });
   simulator_.get_network().partition_one_way(metanode_.get_host(), relay_.get_host());
-  const uint64_t confirmation_count = simulator_.get_counter_total("request_confirmation_count");
   const auto first = start_append(sender_, "first ");
   simulator_.run_for(50ms);
   const auto second = start_append(relay_, "second");
   simulator_.run_for(50ms);
-  // The metanode has committed the third append, and asks for the confirmation of the fourth.
-  EXPECT_EQ(simulator_.get_counter_total("append_batch_count"), 3);
-  EXPECT_EQ(simulator_.get_counter_total("request_confirmation_count"), confirmation_count + 2);
+  EXPECT_EQ(simulator_.get_counter_total("append_batch_count"), 4);
   simulator_.get_network().heal_all();
   wait_until([&] { return first->has_value() && second->has_value(); });
   EXPECT_EQ(relay_.read_file(inode_), contents_ + "congested first second");

@@ -88,7 +88,7 @@ TEST_F(DirectoryWatchTest, WatchThatTimesOutReleasesItsToken) {
 TEST_F(DirectoryWatchTest, LookupIsRepeatedIfNoticeArrivesDuringItsCheck) {
   SimulatedProcess& process = watcher_.get_process();
   fuse::NodeTable table(process.get_metrics());
-  fuse::AgentLauncher unused_launcher(process.get_environment().runtime, {}, {});
+  fuse::AgentLauncher unused_launcher(process.get_environment().runtime, {}, {}, {});
   fuse::DirectoryTracker tracker(
       process.get_environment(), watcher_.get_node(), table, [](fuse::KernelNode&) -> Task<> { co_return; },
       unused_launcher);

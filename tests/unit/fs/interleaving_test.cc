@@ -132,7 +132,7 @@ TEST_F(InterleavingTest, ConfirmedAppendOfAnExpelledSenderIsRefused) {
   auto& entry = *request.add_entries();
   entry.set_sender(sender);
   entry.mutable_append()->set_sequence(1);
-  *entry.mutable_append()->mutable_lease() = call->grant_lease();
+  entry.mutable_append()->mutable_lease()->set_request_id(call->get_id());
   Mapping::make_inline(0, Buffer::copy_from("late")).serialize(*entry.mutable_append()->add_mappings());
   // The batch waits until observer_ has refused to confirm this entry.
   auto& delayed_entry = *request.add_entries();
@@ -165,6 +165,10 @@ TEST_F(InterleavingTest, RelayedAppendOfARecoveredSenderIsRefused) {
   proto::AppendRequest& append = *entry.mutable_append();
   append.set_sequence(1);
   Mapping::make_inline(0, Buffer::copy_from("late")).serialize(*append.add_mappings());
+  // A node that leaves is recovered at once, while the lease of its request is still valid.
+  append.mutable_lease()->set_metanode(metanode_.get_incarnation());
+  append.mutable_lease()->set_sample_time(metanode_.get_process().get_time().time_since_epoch().count());
+  append.mutable_lease()->set_duration(Duration(10s).count());
   writer_.shut_down();
   wait_until([&] { return get_view().get_state(entry.sender()) == cluster::MemberState::kRecovered; });
   cluster::Membership& relay = observer_.get_instance().get_context().membership;

@@ -7,7 +7,7 @@
 namespace gyrefs::fs {
 namespace {
 
-// `metanode_` is the metanode of the root directory and of the file.
+// `metanode_` is the metanode of the root directory and of the file, and `sender_` has a sample of its clock.
 class LateEffectTest : public FileSystemFixture {
  protected:
   static constexpr Duration kShortTimeout = 1s;
@@ -17,6 +17,8 @@ class LateEffectTest : public FileSystemFixture {
     for (const InodeId inode : {kRootInode, inode_})
       EXPECT_OK(metanode_.run([=](FileSystem& fs) { return fs.set_attributes(inode, {.mode = 0777}); }));
     EXPECT_OK(sender_.run(make_append(contents_)));
+    sender_.get_process().run(
+        sender_.get_instance().get_context().request_leases.sample_clock(metanode_.get_incarnation()));
   }
 
   void TearDown() override { EXPECT_THAT(run_fsck(), testing::IsEmpty()); }
@@ -74,7 +76,7 @@ TEST_F(LateEffectTest, AppendThatTimesOutAtTheMetanodeDoesNotFollowALaterWrite) 
   EXPECT_EQ(observer_.read_file(inode_), contents_ + "+");
 }
 
-TEST_F(LateEffectTest, DelayedAppendSucceedsAfterOneConfirmation) {
+TEST_F(LateEffectTest, AppendThatOutlastsItsLeaseSucceedsAfterOneConfirmation) {
   observer_.write(inode_, contents_.size(), "+");
   const uint64_t confirmation_count = simulator_.get_counter_total("request_confirmation_count");
   observer_.get_process().pause();
@@ -104,36 +106,30 @@ TEST_F(LateEffectTest, WriteFromASlowerClockChangesNoTimeAfterItsTimeout) {
   EXPECT_EQ(get_attributes(observer_).change_time, stat->value()->change_time);
 }
 
-// The kernel fails the calls at once in a forced unmount, and if the daemon dies together with its
-// supervisor.
-TEST_F(LateEffectTest, AbortedChangesHaveNoEffect) {
-  bool is_aborted = false;
-  sender_.get_node().set_abort_check([&] { return is_aborted; });
-  hold_requests();
-  const auto offset = sender_.start(make_append(large_data_));
-  const auto removal = sender_.start([](FileSystem& fs) { return fs.unlink(kRootInode, "log"); });
-  simulator_.run_for(10ms);
-  is_aborted = true;
-  deliver_requests();
-  EXPECT_ERROR(EIO, offset->value());
-  EXPECT_ERROR(EIO, removal->value());
-  EXPECT_ERROR(EIO, sender_.run([&](FileSystem& fs) { return fs.write(file_, 0, Buffer::copy_from("x")); }));
-  EXPECT_ERROR(EIO, sender_.truncate_file(inode_, 0));
-  EXPECT_EQ(observer_.read_file(inode_), contents_);
-  EXPECT_EQ(get_attributes(observer_).link_count, 1);
-  sender_.get_node().set_abort_check(nullptr);
+TEST_F(LateEffectTest, PromptChangesNeedNoConfirmationAtAnyInterval) {
+  const uint64_t confirmation_count = simulator_.get_counter_total("request_confirmation_count");
+  for (const Duration interval : {0s, 3s, 5s, 100s}) {
+    simulator_.run_for(interval);
+    ASSERT_OK(sender_.run(make_append("record")));
+    sender_.create_file(std::to_string(interval.count()));
+  }
+  EXPECT_EQ(simulator_.get_counter_total("request_confirmation_count"), confirmation_count);
 }
 
-TEST_F(LateEffectTest, QueuedAppendOfADeadNodeHasNoEffect) {
+// The kernel has aborted the call, so its outcome is unknown until the recovery.
+TEST_F(LateEffectTest, QueuedAppendOfADeadNodeHasNoEffectAfterItsRecovery) {
+  const Incarnation incarnation = sender_.get_incarnation();
   observer_.write(inode_, contents_.size(), "+");
   observer_.get_process().pause();
   sender_.start(make_append(large_data_));
   simulator_.run_for(100ms);
-  sender_.get_process().pause();
-  observer_.get_process().resume();
-  simulator_.run_for(100ms);
   sender_.get_process().crash();
-  EXPECT_EQ(observer_.read_file(inode_), contents_ + "+");
+  observer_.get_process().resume();
+  wait_until([&] { return get_view().get_state(incarnation) == cluster::MemberState::kRecovered; });
+  const std::string contents = observer_.read_file(inode_);
+  EXPECT_THAT(contents, testing::AnyOf(contents_ + "+", contents_ + "+" + large_data_));
+  simulator_.run_for(20s);
+  EXPECT_EQ(observer_.read_file(inode_), contents);
 }
 
 TEST_F(LateEffectTest, UnreportedWriteOfAStoppedNodeDoesNotAppearAfterItsFailure) {
@@ -206,6 +202,8 @@ TEST_F(LateEffectTest, AppendOfAnExpelledNodeHasNoEffectAtAMetanodeWithAnOldView
 
 TEST_F(LateEffectTest, UnreportedWriteOfAnExpelledNodeDoesNotAppearAfterItsFailure) {
   const Incarnation incarnation = sender_.get_incarnation();
+  // Ends the request lease of the first append, for which a failure would wait.
+  simulator_.run_for(5s);
   get_attributes(metanode_);
   hold_requests();
   const auto status = sender_.start(
@@ -227,15 +225,48 @@ TEST_F(LateEffectTest, UnreportedWriteOfAnExpelledNodeDoesNotAppearAfterItsFailu
   EXPECT_EQ(size, 104);
 }
 
-TEST_F(LateEffectTest, RevokedRequestIsRefusedBeforeItsDeadline) {
-  std::optional<RequestLeases::Request> request;
-  request.emplace(sender_.get_instance().get_context().request_leases, TimePoint::max());
-  const proto::RequestLease lease = request->grant_lease();
-  RequestLeases& leases = metanode_.get_instance().get_context().request_leases;
-  EXPECT_OK(metanode_.get_process().run(leases.check_lease(sender_.get_incarnation(), lease)));
-  request.reset();
-  EXPECT_ERROR(ClusterError::kRequestExpired,
-               metanode_.get_process().run(leases.check_lease(sender_.get_incarnation(), lease)));
+// Checks a lease of `sender_` at `metanode_`, after its sender has stopped confirming it.
+class RequestLeaseTest : public LateEffectTest {
+ protected:
+  // Returns once the sender could fail the call.
+  void grant_and_revoke_lease() {
+    RequestLeases::Request request(sender_.get_instance().get_context().request_leases, TimePoint::max());
+    lease_ = request.grant_lease(metanode_.get_incarnation());
+    sender_.get_process().run(request.revoke_lease());
+    EXPECT_GT(lease_.duration(), 0);
+  }
+  Result<bool> check_lease() {
+    RequestLeases& leases = metanode_.get_instance().get_context().request_leases;
+    return metanode_.get_process().run(leases.check_lease(sender_.get_incarnation(), lease_));
+  }
+
+  proto::RequestLease lease_;
+};
+
+TEST_F(RequestLeaseTest, RevokedLeaseIsRefused) {
+  grant_and_revoke_lease();
+  EXPECT_ERROR(ClusterError::kRequestExpired, check_lease());
+}
+
+TEST_F(RequestLeaseTest, LeaseEndsInTimeOnASlowerClock) {
+  metanode_.get_process().set_clock_drift(-0.05);
+  simulator_.run_for(2s);
+  grant_and_revoke_lease();
+  EXPECT_ERROR(ClusterError::kRequestExpired, check_lease());
+}
+
+TEST_F(RequestLeaseTest, LeaseEndsDuringAPauseOfTheMachine) {
+  metanode_.get_process().pause_machine();
+  grant_and_revoke_lease();
+  metanode_.get_process().resume_machine(PauseVisibility::kWallClock);
+  EXPECT_ERROR(ClusterError::kRequestExpired, check_lease());
+}
+
+TEST_F(RequestLeaseTest, LeaseIsInvalidAtAnotherMetanode) {
+  RequestLeases::Request request(sender_.get_instance().get_context().request_leases, TimePoint::max());
+  const proto::RequestLease lease = request.grant_lease(metanode_.get_incarnation());
+  EXPECT_TRUE(metanode_.get_instance().get_context().request_leases.is_unexpired(lease));
+  EXPECT_FALSE(observer_.get_instance().get_context().request_leases.is_unexpired(lease));
 }
 
 TEST_F(LateEffectTest, DelayedDirectoryChangesHaveNoEffect) {
@@ -261,7 +292,7 @@ TEST_F(LateEffectTest, RetriedRemovalGetsItsResultAfterTheRemovalOfTheDirectory)
       metanode_.run([](FileSystem& fs) { return fs.create(kRootInode, "parent", {.mode = S_IFDIR}); })->inode;
   ASSERT_OK(metanode_.run([=](FileSystem& fs) { return fs.create(directory, "child", {.mode = S_IFREG}); }));
   SimulatedNetwork& network = simulator_.get_network();
-  // The change is confirmed, and then its reply is lost.
+  // The change takes effect, and then its reply is lost.
   for (const SimulatedProcess* server : cluster_.block_servers)
     network.partition_one_way(metanode_.get_host(), server->get_host());
   const auto removal = sender_.start([=](FileSystem& fs) { return fs.unlink(directory, "child"); });

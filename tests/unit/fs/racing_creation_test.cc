@@ -46,7 +46,7 @@ class RacingCreationTest : public FileSystemFixture {
     *request.mutable_caller() = serialize_credentials({});
     request.set_sequence(1);
     request.set_is_retry(is_retry);
-    *request.mutable_lease() = call.grant_lease();
+    request.mutable_lease()->set_request_id(call.get_id());
     const InodeReference directory = sender_.get_instance().get_inodes().get(kRootInode);
     return sender_.get_process()
         .run(call_metanode<proto::DirectoryChangeReply>(context, *directory, std::move(request)))
@@ -68,7 +68,7 @@ TEST_F(RacingCreationTest, OneOfManyNodesCreatesTheFileAndNoOtherIsAskedToConfir
   EXPECT_EQ(std::ranges::count_if(results, [](const auto& result) { return (*result)->ok(); }), 1);
   EXPECT_EQ(std::ranges::count_if(results, [](const auto& result) { return has_error(**result, EEXIST); }),
             results.size() - 1);
-  EXPECT_LE(simulator_.get_counter_total("request_confirmation_count"), 1);
+  EXPECT_EQ(simulator_.get_counter_total("request_confirmation_count"), 0);
 }
 
 TEST_F(RacingCreationTest, ExistingNameRevokesNoCachedEntry) {

@@ -7,7 +7,7 @@
 namespace gyrefs::fs {
 namespace {
 
-// The file has committed data and two dirty writers.
+// The file has committed data and two dirty writers, so a stat asks only the holders of a delegation.
 class SizePublicationTest : public FileSystemFixture {
  protected:
   static constexpr uint64_t kInitialSize = 100;
@@ -51,6 +51,10 @@ class SizePublicationTest : public FileSystemFixture {
     simulator_.run_for(100ms);
     first_writer_.get_process().crash();
   }
+  void partition_from_disks(const TestNode& node) const {
+    for (const SimulatedProcess* server : cluster_.block_servers)
+      network_.partition_one_way(node.get_host(), server->get_host());
+  }
   template <typename Value>
   Value wait_for_result(const std::shared_ptr<std::optional<Value>>& result) {
     wait_until([&] { return result->has_value(); });
@@ -93,7 +97,7 @@ TEST_F(SizePublicationTest, UnwatchedExtensionsSendNoReportAndStatSeesThem) {
   EXPECT_EQ(get_attributes(metanode_).size, 200);
 }
 
-TEST_F(SizePublicationTest, FrequentStatsAskEachWriterOnce) {
+TEST_F(SizePublicationTest, FrequentStatsAskNoWriter) {
   // The role would leave a node that has never opened the file.
   metanode_.get_handle(inode_, OpenMode::kUnreadable);
   start_writers();
@@ -104,8 +108,7 @@ TEST_F(SizePublicationTest, FrequentStatsAskEachWriterOnce) {
     const WallTime previous_time = std::exchange(time, get_attributes(watcher_).modification_time);
     EXPECT_GT(time, previous_time);
   }
-  // The metanode has the write token for appends.
-  EXPECT_EQ(get_count("size_notice_count"), notice_count + 60);
+  EXPECT_EQ(get_count("size_notice_count"), notice_count);
 }
 
 TEST_F(SizePublicationTest, NewWatcherIsToldOfExtensionsByADelegatedWriterAndANewMetanode) {
@@ -372,29 +375,55 @@ TEST_F(SizePublicationTest, SlowRecallDoesNotShowTheEndOfAWriteThatDidNotExtend)
   EXPECT_EQ(wait_for_result(stat).value().size, 3000);
 }
 
-TEST_F(SizePublicationTest, WriteThatTimesOutBeforeItsReportArrivesHasNoLateEffect) {
+TEST_F(SizePublicationTest, UrgentWriteThatCannotReachTheMetanodeHasNoEffect) {
   start_writers();
   get_attributes(watcher_);
   network_.partition_one_way(first_writer_.get_host(), metanode_.get_host());
   const Duration timeout = std::exchange(simulator_.get_config().operation_timeout, 1s);
   EXPECT_ERROR(EIO, wait_for_result(start_write(first_writer_, 200)));
   simulator_.get_config().operation_timeout = timeout;
-  // The write is durable before its call fails, so it precedes this stat.
-  EXPECT_EQ(get_attributes(watcher_).size, 200);
+  EXPECT_EQ(get_attributes(watcher_).size, kInitialSize);
   network_.heal_all();
   simulator_.run_for(2s);
-  EXPECT_EQ(get_attributes(watcher_).size, 200);
+  EXPECT_EQ(get_attributes(watcher_).size, kInitialSize);
+}
+
+TEST_F(SizePublicationTest, StatWaitsForAnUrgentWriteThatHasTimedOutInTheLog) {
+  start_writers();
+  get_attributes(watcher_);
+  partition_from_disks(first_writer_);
+  const Duration timeout = std::exchange(simulator_.get_config().operation_timeout, 1s);
+  EXPECT_ERROR(EIO, wait_for_result(start_write(first_writer_, 200)));
+  simulator_.get_config().operation_timeout = timeout;
+  const auto stat = start_stat(watcher_);
+  simulator_.run_for(100ms);
+  network_.heal_all();
+  EXPECT_EQ(wait_for_result(stat).value().size, 200);
+}
+
+TEST_F(SizePublicationTest, OverlappingUrgentWritesDoNotStarveAStat) {
+  start_writers();
+  get_attributes(watcher_);
+  simulator_.get_config().operation_timeout = kUnreportedWriteTimeout / 2;
+  start_write(first_writer_, 1);
+  const auto stat = start_stat(watcher_);
+  for (int count = 0; count < 2000 && !stat->has_value(); ++count) {
+    start_write(first_writer_, 1);
+    simulator_.run_for(20us);
+  }
+  EXPECT_TRUE(stat->has_value());
+  simulator_.run_for(1s);
 }
 
 TEST_F(SizePublicationTest, StatWaitsForAWriteThatHasStalledInTheLog) {
   get_attributes(watcher_);
-  simulator_.run_for(LeaseTiming(simulator_.get_config()).base_period);
+  // A stall of a whole kWriterRecallInterval could have the writer expelled.
+  simulator_.run_for(kWriterRecallInterval / 2);
   start_writers();
   get_attributes(watcher_);
-  for (const SimulatedProcess* server : cluster_.block_servers)
-    network_.partition_one_way(first_writer_.get_host(), server->get_host());
+  partition_from_disks(first_writer_);
   start_write(first_writer_, 200);
-  simulator_.run_for(LeaseTiming(simulator_.get_config()).base_period + 100ms);
+  simulator_.run_for(kWriterRecallInterval / 2 + 100ms);
   const auto stat = start_stat(watcher_);
   simulator_.run_for(100ms);
   network_.heal_all();
@@ -410,9 +439,11 @@ TEST_F(SizePublicationTest, StatWaitsForTheUnreportedWriteOfANodeThatDiedBeforeA
   EXPECT_EQ(get_attributes(watcher_).size, 200);
 }
 
-// A forced unmount fails the call at once, without the supervisor.
-TEST_F(SizePublicationTest, StatWaitsForTheUnreportedWriteOfADeadNode) {
+// The kernel has aborted the call, so its outcome is unknown until the recovery.
+TEST_F(SizePublicationTest, UnreportedWriteOfADeadNodeAppearsByItsRecovery) {
+  const Incarnation incarnation = first_writer_.get_incarnation();
   crash_writer_before_its_report(200);
+  wait_until([&] { return get_view().get_state(incarnation) == cluster::MemberState::kRecovered; });
   EXPECT_EQ(get_attributes(watcher_).size, 200);
 }
 
@@ -473,8 +504,7 @@ INSTANTIATE_TEST_SUITE_P(Changes, LateExtensionTest,
 TEST_F(SizePublicationTest, WatcherSuspendsItsSizeUntilAStalledExtensionIsDurable) {
   watcher_.get_handle(inode_);
   start_writers();
-  for (const SimulatedProcess* server : cluster_.block_servers)
-    network_.partition_one_way(first_writer_.get_host(), server->get_host());
+  partition_from_disks(first_writer_);
   const Duration timeout = std::exchange(simulator_.get_config().operation_timeout, 1s);
   EXPECT_ERROR(EIO, wait_for_result(start_write(first_writer_, 200)));
   simulator_.get_config().operation_timeout = timeout;
@@ -485,6 +515,22 @@ TEST_F(SizePublicationTest, WatcherSuspendsItsSizeUntilAStalledExtensionIsDurabl
   network_.heal_all();
   wait_until([&] { return !kernel_.is_suspended(inode_); });
   EXPECT_EQ(get_kernel_size(), 200);
+}
+
+TEST_F(SizePublicationTest, WatcherSuspendsItsSizeForAStalledExtensionWithoutADelegation) {
+  watcher_.get_handle(inode_);
+  start_writers();
+  get_attributes(watcher_);
+  partition_from_disks(first_writer_);
+  const auto write = start_write(first_writer_, 200);
+  simulator_.run_for(100ms);
+  ASSERT_OK(first_writer_.run([&](FileSystem& fs) { return fs.report_stalled_change(inode_); }));
+  simulator_.run_for(2 * kSizeSuspensionDelay);
+  EXPECT_TRUE(kernel_.is_suspended(inode_));
+
+  network_.heal_all();
+  EXPECT_OK(wait_for_result(write));
+  wait_until([&] { return !kernel_.is_suspended(inode_); });
 }
 
 class SizeSuspensionTest : public SizePublicationTest {
