@@ -1,6 +1,6 @@
 # A failed call has no later effect
 
-The request leases and the limit of a forced unmount have since been [replaced](bugs/late-effect-after-abort.md).
+The request leases and the limit of a forced unmount were later [replaced](bugs/late-effect-after-abort.md), and then [restored](request-leases.md).
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # A change took effect after an abort or a stop had failed its call
 
+This fix has since been [withdrawn](../request-leases.md), and an aborted call has an unknown outcome.
+
 The abort was a known limit, which an independent test of histories reproduced. The stop was found by reading, and reproduced by an independent test of the core. Both tests are model-labelled.
 
 | Fault | Result at `caab361` |
