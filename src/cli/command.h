@@ -23,7 +23,6 @@ void add_waiters_command(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_node_command(CLI::App& parent);
 void add_scrub_command(CLI::App& parent);
-void add_acknowledge_metadata_loss_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 
 // Flushes stdout, and prints the error of `status` or of the flush. Returns true if there is none.

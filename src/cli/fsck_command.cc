@@ -4,6 +4,7 @@
 #include "cli/local_address.h"
 #include "cli/metadata_loss.h"
 #include "cli/process_context.h"
+#include "cluster/disk_survey.h"
 #include "cluster/settings_check.h"
 #include "fsck/fsck.h"
 #include "runtime/combinators.h"
@@ -13,6 +14,12 @@ namespace {
 
 constexpr Duration kConnectTimeout = 60s;
 
+struct FsckOptions {
+  std::string config_path;
+  bool repairs = false;
+  std::vector<std::string> absent_disks;
+};
+
 void print_repair_step(const std::string& description) {
   print_output("{}\n", description);
   // An interrupted repair must have said what it has discarded.
@@ -20,30 +27,30 @@ void print_repair_step(const std::string& description) {
 }
 
 Task<Result<fsck::FsckReport>> check_running_cluster(Environment environment, rpc::RpcServer& server,
-                                                     bool repairs) {
+                                                     const FsckOptions& options) {
   cluster::SettingsCheck settings(environment);
   const auto acceptance =
       co_await run_with_timeout(environment.runtime, kConnectTimeout, settings.wait_for_acceptance());
   CO_RETURN_IF_ERROR(acceptance.value_or(make_error(ETIMEDOUT, fsck::kNoLeaderMessage)));
-  CO_ASSIGN_OR_RETURN(fsck::FsckReport report,
-                      co_await (repairs ? fsck::repair_file_system(environment, server, print_repair_step)
-                                        : fsck::check_file_system(environment, server)));
+  if (options.repairs) {
+    const std::set<std::string> absent_disks(options.absent_disks.begin(), options.absent_disks.end());
+    co_return co_await fsck::repair_file_system(environment, server, print_repair_step, absent_disks);
+  }
+  CO_ASSIGN_OR_RETURN(fsck::FsckReport report, co_await fsck::check_file_system(environment, server));
   // A consistent file system may still lack whole subtrees or its last changes.
   rpc::RpcClient rpc(environment, kNoIncarnation);
-  if (co_await is_metadata_loss_reported({environment, rpc},
-                                         DiskTable(environment.disk_directory.get_table()))) {
+  if ((co_await cluster::survey_known_disks(environment, rpc)).has_metadata_loss())
     print_output("Warning: {}\n", describe_metadata_loss(environment.config));
-  }
   co_return report;
 }
 
-Status run_fsck(const std::string& config_path, bool repairs) {
-  ASSIGN_OR_RETURN(const Config config, load_config(config_path));
+Status run_fsck(const FsckOptions& options) {
+  ASSIGN_OR_RETURN(const Config config, load_config(options.config_path));
   ASSIGN_OR_RETURN(const std::string host, find_local_host(config));
   ProcessContext context(config, "fsck");
   ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(context.get_environment(), {host, 0}));
   const auto report =
-      context.get_runtime().run(check_running_cluster(context.get_environment(), *server, repairs));
+      context.get_runtime().run(check_running_cluster(context.get_environment(), *server, options));
   context.cancel_tasks();
   if (!report.ok()) return report.status();
   for (const std::string& problem : report->problems) print_output("{}\n", problem);
@@ -59,11 +66,20 @@ Status run_fsck(const std::string& config_path, bool repairs) {
 void add_fsck_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand(
       "fsck", "Check a file system whose block servers and managers run, and that no node has mounted");
-  const auto config_path = std::make_shared<std::string>();
-  add_config_argument(command, *config_path);
-  const auto repairs = std::make_shared<bool>();
-  command.add_flag("--repair", *repairs, "Make the file system consistent, and print each change");
-  set_action(command, [config_path, repairs] { return run_fsck(*config_path, *repairs); });
+  const auto options = std::make_shared<FsckOptions>();
+  add_config_argument(command, options->config_path);
+  CLI::Option* const repair_flag = command.add_flag(
+      "--repair", options->repairs,
+      "Make the file system consistent, and print each change. After a loss beyond "
+      "fault_tolerance, also expel the nodes, admit the waiting disks, and make the loss final");
+  command
+      .add_option("--without", options->absent_disks,
+                  "Repair although this block server does not answer, and give up what only its disk holds")
+      ->type_name("NAME[,NAME...]")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(repair_flag);
+  set_action(command, [options] { return run_fsck(*options); });
 }
 
 }  // namespace gyrefs::cli

@@ -36,7 +36,6 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::cli::add_inspect_command(app);
   gyrefs::cli::add_node_command(app);
   gyrefs::cli::add_scrub_command(app);
-  gyrefs::cli::add_acknowledge_metadata_loss_command(app);
   gyrefs::cli::add_bench_command(app);
   try {
     app.parse(argument_count, arguments);

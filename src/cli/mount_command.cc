@@ -10,7 +10,9 @@
 #include "cli/process_context.h"
 #include "cli/readiness.h"
 #include "cli/value_parser.h"
+#include "cluster/disk_survey.h"
 #include "cluster/settings_check.h"
+#include "fsck/fsck.h"
 #include "fuse/channel/agent_process.h"
 #include "fuse/channel/kernel_agent.h"
 #include "fuse/channel/mount_point.h"
@@ -47,18 +49,43 @@ Result<Address> select_listen_address(const MountOptions& options, const Config&
   return parse_advertised_address(options.listen_address, /*requires_port=*/false);
 }
 
-Task<> warn_while_joining(Environment environment) {
+// Fails if the waiting disks alone exceed the fault tolerance, because only an administrator can end that. A
+// mount at boot keeps waiting instead, because it covers its mount point meanwhile.
+Task<Status> check_waiting_disks(const Environment& environment, rpc::RpcClient& rpc,
+                                 const MountOptions& options) {
+  const Config& config = environment.config;
+  const cluster::DiskSurvey survey = co_await cluster::survey_disk_sample(environment, rpc);
+  if (survey.has_too_many_waiting_disks(config) && !options.startup_timeout_microseconds)
+    co_return make_error(EUCLEAN, survey.describe_blocked_admission(config));
+  if (survey.is_admission_blocked(config))
+    environment.logger.warn("{}", survey.describe_blocked_admission(config));
+  if (survey.needs_salvage()) environment.logger.warn("{}", fsck::kDamagedMetadataMessage);
+  co_return Status();
+}
+
+// Returns only if the mount is refused.
+Task<Status> diagnose_slow_join(Environment environment, const MountOptions& options) {
+  rpc::RpcClient rpc(environment, kNoIncarnation);
   while (true) {
     co_await environment.runtime.sleep_for(kJoinWarningInterval);
+    CO_RETURN_IF_ERROR(co_await check_waiting_disks(environment, rpc, options));
     environment.logger.warn("Still joining cluster {}; it needs one manager and most of the block servers",
                             environment.config.cluster_name);
   }
 }
 
-Task<> wait_for_cluster(Environment environment, fs::Node& node) {
-  TaskGroup warnings(environment.runtime);
-  warnings.spawn(warn_while_joining(environment));
+Task<Status> wait_for_join(Environment environment, fs::Node& node, const MountOptions& options) {
   co_await node.wait_until_ready();
+  const DiskDirectory& directory = environment.disk_directory;
+  size_t unavailable_count = 0;
+  for (DiskId disk = 0; disk < directory.get_table().entries.size(); ++disk) {
+    const bool has_replicas =
+        directory.is_unavailable(disk) && directory.get_table().count_replicas(disk) > 0;
+    unavailable_count += has_replicas ? 1 : 0;
+  }
+  if (unavailable_count <= environment.config.fault_tolerance) co_return Status();
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  co_return co_await check_waiting_disks(environment, rpc, options);
 }
 
 // With a startup timeout, covers the mount point until the node has joined, so that applications get errors
@@ -108,7 +135,9 @@ class MountStartup {
 Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startup,
                    const MountOptions& options) {
   const Environment& environment = context.get_environment();
-  context.run_until_terminated(wait_for_cluster(environment, node));
+  RETURN_IF_ERROR(context.run_until_terminated(run_until_first(environment.runtime,
+                                                               wait_for_join(environment, node, options),
+                                                               diagnose_slow_join(environment, options))));
   if (context.get_termination_event().is_set()) return {};
   ASSIGN_OR_RETURN(fuse::Connection connection, startup.take_connection());
   ASSIGN_OR_RETURN(const auto mount, fuse::Mount::create(environment, node, std::move(connection),

@@ -5,11 +5,15 @@
 #include "base/timeouts.h"
 #include "block/metadata_usage.h"
 #include "cli/metadata_loss.h"
+#include "cluster/disk_changes.h"
+#include "cluster/disk_survey.h"
+#include "fsck/fsck.h"
 #include "proto/block.pb.h"
 #include "proto/cluster.pb.h"
 #include "proto/space.pb.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "space/server/table_salvage.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -160,6 +164,8 @@ class StatusCollector {
   }
 
   std::string get_disk_state(DiskId disk) const {
+    if (disks_[disk].ok() && disks_[disk]->has_wait())
+      return std::string(cluster::describe_wait_cause(disks_[disk]->wait().cause()));
     const cluster::DiskState* state = find_disk_state(disk);
     if (state != nullptr && state->health != DiskHealth::kHealthy)
       return kDiskHealthNames.at(static_cast<size_t>(state->health));
@@ -172,6 +178,7 @@ class StatusCollector {
   }
 
   void add_disks() {
+    const cluster::DiskSurvey survey{disk_table_, disks_};
     std::set<std::string> failed_groups;
     for (DiskId disk = 0; disk < disks_.size(); ++disk) {
       const DiskEntry& server = disk_table_.entries[disk];
@@ -190,7 +197,7 @@ class StatusCollector {
         add_problem(fmt::format("block server {} has {} unreadable sectors; run `gyrefs scrub`", server.name,
                                 unreadable_count));
       }
-      const bool has_latency = membership_.ok() && state != "down";
+      const bool has_latency = membership_.ok() && state != "down" && !survey.is_waiting(disk);
       const bool has_usage = space_.ok() && disk < static_cast<DiskId>(space_->disks_size());
       report_["disks"].push_back(
           {{"name", server.name},
@@ -204,24 +211,22 @@ class StatusCollector {
            {"metadata_replica_count", membership_.ok() ? Json(disk_table_.count_replicas(disk)) : Json()},
            {"metadata_capacity_bytes", nullptr},
            {"metadata_used_bytes", nullptr}});
-      if (!disks_[disk].ok() || server.is_data_only) continue;
+      if (!disks_[disk].ok() || survey.is_waiting(disk) || server.is_data_only) continue;
       const proto::MetadataUsage& usage = disks_[disk]->metadata_usage();
       report_["disks"].back()["metadata_capacity_bytes"] = block::get_total_capacity(usage);
       report_["disks"].back()["metadata_used_bytes"] = block::get_total_used_bytes(usage);
     }
-    if (std::ranges::any_of(disks_,
-                            [](const auto& disk) { return disk.ok() && disk->has_metadata_loss(); })) {
-      add_critical_problem(describe_metadata_loss(config_));
-    }
-    if (std::ranges::any_of(disks_, [](const auto& disk) { return disk.ok() && disk->needs_salvage(); }))
-      add_critical_problem(kDamagedMetadataProblem);
+    if (survey.has_metadata_loss()) add_critical_problem(describe_metadata_loss(config_));
+    if (survey.needs_salvage()) add_critical_problem(std::string(fsck::kDamagedMetadataMessage));
     report_["placement_groups"] = {
         {"count", disk_table_.groups.size()},
         {"moving_count", std::ranges::count_if(disk_table_.groups,
                                                [](const auto& group) { return group.move.has_value(); })}};
     report_["fault_tolerance"] = config_.fault_tolerance;
     report_["failed_group_count"] = membership_.ok() ? Json(failed_groups.size()) : Json();
-    if (failed_groups.size() > config_.fault_tolerance) {
+    if (survey.is_admission_blocked(config_)) {
+      add_critical_problem(survey.describe_blocked_admission(config_));
+    } else if (failed_groups.size() > config_.fault_tolerance) {
       add_critical_problem(fmt::format("{} failure groups have failed, and fault_tolerance is {}",
                                        failed_groups.size(), config_.fault_tolerance));
     }
@@ -235,6 +240,9 @@ class StatusCollector {
   }
 
   void add_space() {
+    const cluster::ClusterView& view = membership_->view;
+    if (!space_.ok() && view.damage.is_region_table_damaged() && !cluster::find_failed_groups(view).empty())
+      add_critical_problem(std::string(space::kSalvageWaitMessage));
     if (!space_.ok()) return add_problem("the leader does not report the capacity and redundancy");
     const proto::SpaceUsageReply& usage = space_->usage();
     const auto encode_estimate = [](uint64_t seconds) { return seconds == 0 ? Json() : Json(seconds); };

@@ -1,1 +1,1 @@
-add_gyrefs_library(cluster gyrefs_block proto_cluster proto_manager)
+add_gyrefs_library(cluster gyrefs_block proto_cluster)

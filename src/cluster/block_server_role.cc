@@ -7,6 +7,7 @@
 #include "block/lease.h"
 #include "block/server/block_server.h"
 #include "block/server/superblock.h"
+#include "cluster/disk_admission.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
 #include "cluster/settings_check.h"
@@ -147,6 +148,12 @@ Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, D
     CO_RETURN_IF_ERROR(co_await settings.wait_for_acceptance());
   }
   if (!settings_service) settings_service.emplace(environment, server);
+
+  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await block::is_disk_blank(environment, disk, disk_id));
+  if (is_blank && GYREFS_GUARD(blank_disk_admission)) {
+    if (on_ready) std::exchange(on_ready, {})();
+    CO_RETURN_IF_ERROR(co_await wait_for_admission(environment, server, disk_id, proto::DiskWait::BLANK));
+  }
 
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<block::BlockServer> block_server,
                       co_await block::BlockServer::open(environment, server, disk, disk_id));

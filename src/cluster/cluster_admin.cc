@@ -20,6 +20,20 @@ Task<Result<Reply>> call_cluster_manager(Environment environment, rpc::RpcClient
                        fmt::format("no answer from a cluster manager within {} ms", timeout / 1ms));
 }
 
+using ViewResult = Result<proto::FetchClusterViewReply>;
+
+Task<std::vector<ViewResult>> call_all_managers(Environment environment, rpc::RpcClient& rpc,
+                                                Duration timeout) {
+  const proto::FetchClusterViewRequest request;
+  std::vector<Task<ViewResult>> calls;
+  calls.reserve(environment.config.managers.size());
+  for (const ManagerConfig& manager : environment.config.managers) {
+    calls.push_back(
+        rpc.call<proto::FetchClusterViewReply>(rpc::Peer{manager.address}, request, {.timeout = timeout}));
+  }
+  co_return co_await collect_all(environment.runtime, std::move(calls));
+}
+
 }  // namespace
 
 Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, rpc::RpcClient& rpc,
@@ -64,15 +78,13 @@ Task<> release_lease(Environment environment, LeaseHolder holder) {
 }
 
 Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout) {
-  using Reply = proto::FetchClusterViewReply;
-  std::vector<Task<Result<Reply>>> calls;
-  calls.reserve(environment.config.managers.size());
-  for (const ManagerConfig& manager : environment.config.managers) {
-    calls.push_back(
-        rpc.call<Reply>(rpc::Peer{manager.address}, proto::FetchClusterViewRequest(), {.timeout = timeout}));
-  }
-  co_return std::ranges::any_of(co_await collect_all(environment.runtime, std::move(calls)),
-                                &Result<Reply>::ok);
+  co_return std::ranges::any_of(co_await call_all_managers(environment, rpc, timeout), &ViewResult::ok);
+}
+
+Task<bool> is_manager_running(Environment environment, rpc::RpcClient& rpc, Duration timeout) {
+  co_return std::ranges::any_of(
+      co_await call_all_managers(environment, rpc, timeout),
+      [](const ViewResult& reply) { return reply.ok() || has_error(reply, ClusterError::kNotLeader); });
 }
 
 Task<Status> expel_member(Environment environment, rpc::RpcClient& rpc, Incarnation member,

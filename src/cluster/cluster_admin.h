@@ -43,6 +43,8 @@ Task<> release_lease(Environment environment, LeaseHolder holder);
 // Asks each manager once, and returns true if one answers as the cluster manager. Unlike the other requests,
 // it does not wait for managers that refuse the connection, or for an election.
 Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Duration timeout = 2s);
+// The same for any manager process, whether or not it leads.
+Task<bool> is_manager_running(Environment environment, rpc::RpcClient& rpc, Duration timeout);
 
 // Returns once the expulsion of `member` is committed, which takes a lease period if it does not answer.
 // Fails with ENOENT if `member` has never joined.

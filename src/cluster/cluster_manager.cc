@@ -1,8 +1,8 @@
 #include "cluster/cluster_manager.h"
 
 #include "base/timeouts.h"
+#include "cluster/disk_admission.h"
 #include "cluster/election.h"
-#include "cluster/renewal_observer.h"
 #include "cluster/settings_service.h"
 #include "cluster/waiting_node_reporter.h"
 
@@ -26,11 +26,12 @@ class ClusterManager::Implementation {
         settings_service_(environment, server, std::move(name),
                           [this] { return election_.get_serving_term() != nullptr; }),
         waiting_nodes_(environment),
-        renewal_observer_(environment, server),
+        disk_admission_(environment),
         service_(environment, server) {
     service_.add_method(this, &Implementation::handle_join);
     service_.add_method(this, &Implementation::handle_renewal);
     service_.add_method(this, &Implementation::handle_disk_renewal);
+    service_.add_method(this, &Implementation::handle_disk_admission);
     service_.add_method(this, &Implementation::handle_waiting_node_fetch);
     add_method<proto::ReportWaitingNodesRequest, proto::ReportWaitingNodesReply>();
     add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
@@ -45,6 +46,8 @@ class ClusterManager::Implementation {
     environment.metrics.get_histogram("fence_latency");
     environment.metrics.get_histogram("recovery_latency");
   }
+
+  DiskAdmissionControl& get_disk_admission() { return disk_admission_; }
 
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.
   Task<> commit_as_leader(Incarnation leader, ViewCommitter::Change change) {
@@ -98,8 +101,6 @@ class ClusterManager::Implementation {
   Task<Result<proto::RenewMemberLeaseReply>> handle_renewal(const proto::RenewMemberLeaseRequest& request,
                                                             rpc::CallContext& context) {
     record_waiting_node(request.join_id());
-    if (!request.has_given_up_lease() && !request.is_manager())
-      renewal_observer_.record_renewal(request.incarnation());
     return forward_to_term<proto::RenewMemberLeaseRequest, proto::RenewMemberLeaseReply>(request, context);
   }
 
@@ -107,6 +108,13 @@ class ClusterManager::Implementation {
                                                                rpc::CallContext& context) {
     record_waiting_node(request.disk().name());
     return forward_to_term<proto::RenewDiskLeaseRequest, proto::RenewDiskLeaseReply>(request, context);
+  }
+
+  Task<Result<proto::RequestDiskAdmissionReply>> handle_disk_admission(
+      const proto::RequestDiskAdmissionRequest& request, rpc::CallContext&) {
+    const std::shared_ptr<LeaderTerm> term = election_.get_serving_term();
+    if (term == nullptr) co_return make_not_leader_error();
+    co_return co_await disk_admission_.handle_request(term->get_committer().get_view(), request);
   }
 
   Task<Result<proto::FetchWaitingNodesReply>> handle_waiting_node_fetch(
@@ -126,7 +134,7 @@ class ClusterManager::Implementation {
   Election election_;
   SettingsService settings_service_;
   WaitingNodeReporter waiting_nodes_;
-  RenewalObserver renewal_observer_;
+  DiskAdmissionControl disk_admission_;
   rpc::RpcService service_;
 };
 
@@ -134,6 +142,10 @@ ClusterManager::ClusterManager(const Environment& environment, rpc::RpcServer& s
     : implementation_(std::make_unique<Implementation>(environment, server, std::move(name))) {}
 
 ClusterManager::~ClusterManager() = default;
+
+void ClusterManager::set_unused_disk_predicate(std::function<bool(DiskId)> is_unused) {
+  implementation_->get_disk_admission().set_unused_disk_predicate(std::move(is_unused));
+}
 
 Task<Epoch> ClusterManager::allocate_epoch(Incarnation leader) {
   const auto epoch = std::make_shared<Epoch>();

@@ -17,6 +17,9 @@ class ClusterManager {
   ClusterManager(const Environment& environment, rpc::RpcServer& server, std::string name);
   ~ClusterManager();
 
+  // A failed disk for which `is_unused` returns true holds no shard, and so delays no admission of a disk.
+  void set_unused_disk_predicate(std::function<bool(DiskId)> is_unused);
+
   // The following return after the commit. They never return if `leader` is not, or stops being, the leader.
 
   // Returns an epoch that is higher than all earlier ones and is returned only once.

@@ -35,7 +35,6 @@ class LeasedMembership final : public Membership {
         leader_(std::move(leader)),
         incarnation_(incarnation),
         join_id_(member.join_id),
-        is_manager_(member.role == MemberRole::kManager),
         period_(member.role == MemberRole::kManager ? LeaseTiming(environment.config).leader
                                                     : LeaseTiming(environment.config).node),
         margin_(member.role == MemberRole::kManager ? 0ns : LeaseTiming(environment.config).cache_margin),
@@ -136,7 +135,6 @@ class LeasedMembership final : public Membership {
     request.set_view_epoch(view_.epoch);
     request.set_has_given_up_lease(has_given_up_lease_);
     request.set_is_leaving(is_leaving_);
-    request.set_is_manager(is_manager_);
     request.set_max_wait_time(period_.get_max_wait_time(lease_.get_remaining_time()).count());
     for (const Incarnation peer : peers_->get_unreachable_peers()) request.add_unreachable_peers(peer);
     for (const Incarnation peer : std::exchange(stalled_peers_, {})) request.add_stalled_peers(peer);
@@ -193,7 +191,6 @@ class LeasedMembership final : public Membership {
   const std::unique_ptr<LeaderChannel> leader_;
   const Incarnation incarnation_;
   const uint64_t join_id_;
-  const bool is_manager_;
   const LeasePeriod period_;
   const Duration margin_;
   LeaseListener* listener_ = nullptr;

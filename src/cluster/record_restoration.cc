@@ -1,5 +1,6 @@
 #include "cluster/record_restoration.h"
 
+#include "base/guard.h"
 #include "base/timeouts.h"
 #include "block/client/disk_table_fetch.h"
 #include "block/placement.h"
@@ -105,6 +106,18 @@ proto::SurveyMetadataReply merge_survey_replies(const std::map<Address, SurveyRe
   return survey;
 }
 
+// A repair has merged the replicas of the record without a leader, which could have expelled the nodes first.
+// Their caches and logs may refer to metadata that is lost. Returns true if one was active.
+bool expel_nodes(ClusterView& view) {
+  bool has_active_node = false;
+  for (auto& [incarnation, member] : view.members) {
+    if (member.role != MemberRole::kNode || member.state != MemberState::kActive) continue;
+    member.state = MemberState::kExpelled;
+    has_active_node = true;
+  }
+  return has_active_node;
+}
+
 }  // namespace
 
 Task<Status> restore_cluster_record(const Environment& environment, rpc::RpcClient& rpc, Epoch table_epoch,
@@ -128,6 +141,11 @@ Task<Status> restore_cluster_record(const Environment& environment, rpc::RpcClie
   const Incarnation first_unknown_incarnation = view.next_incarnation;
   view.epoch = std::max({view.epoch, table.epoch, survey.max_epoch()}) + kEpochMargin;
   view.next_incarnation = std::max(view.next_incarnation, survey.max_incarnation()) + kIncarnationMargin;
+  const bool has_expelled_nodes =
+      record.may_be_outdated && GYREFS_GUARD(restoration_expulsion) && expel_nodes(view);
+  // Nothing is fenced or granted until this member is expelled, when the lease of every unknown or expelled
+  // one has ended.
+  if (is_outdated || has_expelled_nodes) view.members[view.next_incarnation++] = {.name = "unknown"};
   if (!is_outdated) co_return Status();
 
   environment.count_event("probe_cluster_record_restored");
@@ -144,9 +162,6 @@ Task<Status> restore_cluster_record(const Environment& environment, rpc::RpcClie
     if (owner < first_unknown_incarnation) continue;
     view.members[owner] = {.name = "unknown", .role = MemberRole::kManager, .state = MemberState::kExpelled};
   }
-  // Nothing is fenced or granted until this member is expelled, when the lease of every unknown one has
-  // ended.
-  view.members[view.next_incarnation++] = {.name = "unknown"};
   DamageReport damage{.needs_repair = true};
   // The logs of unknown members may have been lost with the record.
   if (record.has_total_loss) {

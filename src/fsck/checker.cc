@@ -3,11 +3,13 @@
 #include <sys/stat.h>
 
 #include "base/timeouts.h"
+#include "cluster/damage_reporting.h"
 #include "cluster/disk_changes.h"
 #include "fsck/inode_checker.h"
 #include "fsck/namespace_checker.h"
 #include "proto/manager.pb.h"
 #include "space/rebuild_stall_reporter.h"
+#include "space/server/table_salvage.h"
 #include "space/space_checker.h"
 #include "space/space_client.h"
 #include "space/table_checker.h"
@@ -82,7 +84,7 @@ class Checker {
 
   // A node that has died is a member until its lease ends, and its recovery follows.
   Task<Status> wait_until_quiet() {
-    const TimePoint deadline = context_.runtime.get_time() + get_departure_timeout(context_.config);
+    const TimePoint deadline = context_.runtime.get_time() + LeaseTiming(context_.config).base_period * 3;
     space::RebuildStallReporter stall_reporter(context_);
     for (;; co_await context_.runtime.sleep_for(50ms)) {
       bool has_other_member = false;
@@ -93,17 +95,23 @@ class Checker {
           continue;
         }
         if (is_active && context_.runtime.get_time() > deadline)
-          co_return make_mounted_node_error(member.name);
+          co_return make_error(EBUSY,
+                               fmt::format("node {} is mounted; unmount every node first", member.name));
         has_other_member = true;
       }
-      if (has_other_member) continue;
-      // Repair is awaited only if it can finish.
-      const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
+      const bool are_disks_up = cluster::find_failed_groups(view_).empty();
+      const bool has_timed_out = context_.runtime.get_time() > deadline;
+      const bool awaits_salvage = has_timed_out && !are_disks_up && view_.damage.is_region_table_damaged() &&
+                                  !cluster::is_repair_running(view_);
+      if (has_other_member && !awaits_salvage) continue;
+      const auto reply = co_await space_.call_once<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
+      if (!reply.ok() && awaits_salvage) co_return make_error(EUCLEAN, space::kSalvageWaitMessage);
+      if (!reply.ok() || has_other_member) continue;
+      const proto::SpaceStatusReply& status = *reply;
       move_progress_ = get_move_progress(status);
       table_change_count_ = status.table_change_count();
-      const bool are_disks_up = cluster::find_failed_groups(view_).empty();
-      if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0
-                       : context_.runtime.get_time() < deadline) {
+      // Repair is awaited only if it can finish.
+      if (are_disks_up ? status.degraded_region_count() > 0 && status.lost_bytes() == 0 : !has_timed_out) {
         if (are_disks_up) stall_reporter.record_backlog(status.repair_backlog_bytes());
         continue;
       }
@@ -233,12 +241,6 @@ class Checker {
 };
 
 }  // namespace
-
-Duration get_departure_timeout(const Config& config) { return LeaseTiming(config).base_period * 3; }
-
-Status make_mounted_node_error(const std::string& name) {
-  return make_error(EBUSY, fmt::format("node {} is mounted; unmount every node first", name));
-}
 
 Task<Result<Findings>> run_check(const fs::NodeContext& context, std::set<RegionId>& verified_regions) {
   while (true) {

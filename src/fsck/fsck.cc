@@ -23,8 +23,8 @@ Task<Result<FsckReport>> run_check_only(fs::NodeInstance& node) {
 Task<Status> run_as_member(Environment environment, rpc::RpcServer& server, const RepairLog* repair_log,
                            FsckReport& report) {
   rpc::RpcClient rpc(environment, kNoIncarnation);
-  // The election may need a merge, which begins only after more than half of base_period.
-  const Duration timeout = std::max(kLeaderTimeout, 2 * LeaseTiming(environment.config).base_period);
+  // The election may need a merge, which begins after up to four base periods.
+  const Duration timeout = std::max(kLeaderTimeout, 6 * LeaseTiming(environment.config).base_period);
   if (!(co_await cluster::fetch_cluster_view(environment, rpc, timeout)).ok()) {
     co_return make_error(ETIMEDOUT, kNoLeaderMessage);
   }
@@ -45,11 +45,12 @@ Task<Status> run_as_member(Environment environment, rpc::RpcServer& server, cons
 }
 
 Task<Result<FsckReport>> run_fsck(Environment environment, rpc::RpcServer& server,
-                                  const RepairLog* repair_log) {
+                                  const RepairOptions* repair) {
+  const RepairLog* repair_log = repair != nullptr ? &repair->log : nullptr;
   FsckReport report;
   CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime,
                                               run_as_member(environment, server, repair_log, report),
-                                              watch_replica_sets(environment, server, repair_log)));
+                                              watch_replica_sets(environment, repair)));
   co_return report;
 }
 
@@ -59,8 +60,13 @@ Task<Result<FsckReport>> check_file_system(Environment environment, rpc::RpcServ
   return run_fsck(environment, server, nullptr);
 }
 
-Task<Result<FsckReport>> repair_file_system(Environment environment, rpc::RpcServer& server, RepairLog log) {
-  co_return co_await run_fsck(environment, server, &log);
+Task<Result<FsckReport>> repair_file_system(Environment environment, rpc::RpcServer& server, RepairLog log,
+                                            std::set<std::string> absent_disks) {
+  const RepairOptions options{std::move(log), std::move(absent_disks)};
+  CO_RETURN_IF_ERROR(co_await wait_for_block_servers(environment, options));
+  CO_ASSIGN_OR_RETURN(FsckReport report, co_await run_fsck(environment, server, &options));
+  CO_RETURN_IF_ERROR(co_await acknowledge_metadata_loss(environment, options));
+  co_return report;
 }
 
 }  // namespace gyrefs::fsck

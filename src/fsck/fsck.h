@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,17 +42,24 @@ struct FsckReport {
 constexpr std::string_view kNoLeaderMessage =
     "no cluster manager answers; fsck needs the block servers and one manager";
 
+constexpr std::string_view kDamagedMetadataMessage =
+    "more than fault_tolerance replicas of some metadata are damaged, so it is unavailable; run gyrefs fsck "
+    "--repair";
+
 // Receives the description of each step of a repair, before the step is taken.
 using RepairLog = std::function<void(const std::string&)>;
 
 // Checks a file system whose block servers and managers run. It joins the cluster, lets recovery and repair
 // finish, and then reads every object and every live sector. Fails with EBUSY if a node is mounted, with
-// ETIMEDOUT if no leader answers, with EUCLEAN if a replica set has no complete replica, and with ENOSPC if
-// it needs a full disk that has missed metadata.
+// ETIMEDOUT if no leader answers, with EUCLEAN if only a repair can make the metadata available, and with
+// ENOSPC if it needs a full disk that has missed metadata.
 Task<Result<FsckReport>> check_file_system(Environment environment, rpc::RpcServer& server);
 
 // Like check_file_system, but makes the file system consistent first. No node can join meanwhile. Each step
-// is atomic, so a repair can be interrupted and repeated.
-Task<Result<FsckReport>> repair_file_system(Environment environment, rpc::RpcServer& server, RepairLog log);
+// is atomic, so a repair can be interrupted and repeated. Fails with EHOSTDOWN if a block server that it
+// needs does not answer. After a loss beyond the fault tolerance, it also expels the nodes, admits the
+// waiting disks, and acknowledges the loss. `absent_disks` names the block servers that need not answer.
+Task<Result<FsckReport>> repair_file_system(Environment environment, rpc::RpcServer& server, RepairLog log,
+                                            std::set<std::string> absent_disks = {});
 
 }  // namespace gyrefs::fsck

@@ -1,55 +1,54 @@
 #include "fsck/replica_set_watcher.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "base/guard.h"
 #include "base/timeouts.h"
-#include "block/client/disk_table_fetch.h"
 #include "cluster/cluster_admin.h"
-#include "cluster/damage_reporting.h"
-#include "cluster/renewal_observer.h"
-#include "fsck/checker.h"
-#include "proto/block.pb.h"
-#include "runtime/combinators.h"
+#include "cluster/disk_survey.h"
+#include "fsck/node_expeller.h"
 
 namespace gyrefs::fsck {
 namespace {
 
-// Uses both the configuration, which may be outdated, and the disk table, which may be unavailable. Omits the
-// block servers that do not answer.
-template <typename Reply, typename Request>
-Task<std::map<Address, Reply>> call_block_servers(const Environment& environment, rpc::RpcClient& rpc,
-                                                  const Request& request) {
-  std::set<Address> addresses;
-  for (const BlockServerConfig& server : environment.config.block_servers) addresses.insert(server.address);
-  for (const DiskEntry& entry : environment.disk_directory.get_table().entries) {
-    if (entry.has_address()) addresses.insert(entry.address);
-  }
-  std::vector<Task<Result<Reply>>> calls;
-  calls.reserve(addresses.size());
-  for (const Address& address : addresses) {
-    calls.push_back(rpc.call<Reply>(rpc::Peer{address}, request,
-                                    {.timeout = LeaseTiming(environment.config).base_period}));
-  }
-  const std::vector<Result<Reply>> results = co_await collect_all(environment.runtime, std::move(calls));
-  std::map<Address, Reply> replies;
-  for (size_t index = 0; const Address& address : addresses) {
-    if (const Result<Reply>& result = results[index++]; result.ok()) replies[address] = *result;
-  }
-  co_return replies;
+using cluster::DiskSurvey;
+
+Duration get_poll_interval(const Config& config) { return LeaseTiming(config).base_period / 10; }
+
+// A block server that has just started answers, and ends its catch-up, within this time.
+Duration get_startup_timeout(const Config& config) {
+  return std::max<Duration>(LeaseTiming(config).base_period, 2 * kCatchUpTimeout);
 }
+
+// Delays an error until every poll has given one for a fixed time.
+class PersistentErrorFilter {
+ public:
+  PersistentErrorFilter(Runtime& runtime, Duration delay) : runtime_(runtime), delay_(delay) {}
+
+  Status filter_status(Status status) {
+    deadline_ = status.ok() ? TimePoint::max() : std::min(deadline_, runtime_.get_time() + delay_);
+    return runtime_.get_time() >= deadline_ ? status : Status();
+  }
+
+ private:
+  Runtime& runtime_;
+  Duration delay_;
+  TimePoint deadline_ = TimePoint::max();
+};
 
 // Fails with ENOSPC if a placement group has a disk with deferred entries, which lists no keys, and no
 // majority of other disks that answer.
-Status check_groups_can_list(const DiskTable& table,
-                             const std::map<Address, proto::BlockServerStatusReply>& replies) {
-  for (const PlacementGroup& group : table.groups) {
+Status check_groups_can_list(const DiskSurvey& survey) {
+  for (const PlacementGroup& group : survey.table.groups) {
     std::vector<std::string> full_servers;
     std::vector<std::string> stopped_servers;
     for (const ReplicaSlot& slot : group.slots) {
-      const DiskEntry& disk = table.entries.at(slot.disk);
-      const auto reply = replies.find(disk.address);
-      if (reply == replies.end()) {
-        stopped_servers.push_back(disk.name);
-      } else if (reply->second.metadata_usage().has_deferred_entries()) {
-        full_servers.push_back(disk.name);
+      const std::string& name = survey.table.entries.at(slot.disk).name;
+      if (!survey.has_answered(slot.disk)) {
+        stopped_servers.push_back(name);
+      } else if (survey.replies[slot.disk]->metadata_usage().has_deferred_entries()) {
+        full_servers.push_back(name);
       }
     }
     if (full_servers.empty() || full_servers.size() + stopped_servers.size() <= group.slots.size() / 2)
@@ -64,73 +63,124 @@ Status check_groups_can_list(const DiskTable& table,
   return {};
 }
 
-// Needs no leader. Fails with EBUSY if another node than that of `server` requests a lease.
-Task<> check_renewals(const Environment& environment, rpc::RpcClient& rpc, const rpc::RpcServer& server,
-                      Status& status) {
-  Result<std::set<Incarnation>> nodes = co_await cluster::list_renewing_nodes(environment, rpc);
-  status = nodes.status();
-  if (!nodes.ok()) co_return;
-  nodes->erase(server.get_incarnation());
-  if (!nodes->empty()) status = make_mounted_node_error(fmt::format("with incarnation {}", *nodes->begin()));
+// A repair makes the loss of everything on an absent disk final, so the administrator must name that disk.
+Status check_absent_disks(const Config& config, const DiskSurvey& survey, const RepairOptions& repair) {
+  for (const std::string& name : repair.absent_disks) {
+    if (!survey.table.find_disk(name))
+      return make_error(EINVAL, fmt::format("--without {}: the cluster has no such disk", name));
+  }
+  const std::string names = survey.join_disk_names([&](DiskId disk) {
+    return !survey.has_answered(disk) && !repair.absent_disks.contains(survey.table.entries[disk].name);
+  });
+  if (!names.empty() && GYREFS_GUARD(repair_needs_all_disks)) {
+    return make_error(EHOSTDOWN,
+                      fmt::format("no answer from {}; a repair makes losses final, so start every block "
+                                  "server, or name each one whose disk is lost in --without",
+                                  names));
+  }
+  // An absent replica could return with entries that contradict the repair, so no set continues without it.
+  for (const PlacementGroup& group : survey.table.groups) {
+    const auto has_failed = [&](const ReplicaSlot& slot) { return survey.has_failed(slot.disk); };
+    if (std::cmp_less_equal(std::ranges::count_if(group.slots, has_failed), config.fault_tolerance)) continue;
+    const std::string needed_names = survey.join_disk_names(
+        [&](DiskId disk) { return group.find_slot(disk) && !survey.has_answered(disk); });
+    if (needed_names.empty()) continue;
+    return make_error(EHOSTDOWN,
+                      fmt::format("some metadata has too few intact replicas without {}; start that block "
+                                  "server, on a zeroed disk if its own is lost",
+                                  needed_names));
+  }
+  return {};
 }
 
-// Fails with EBUSY if a node is mounted, and with ETIMEDOUT if no manager answers.
-Task<Status> check_no_node_is_mounted(const Environment& environment, rpc::RpcClient& rpc,
-                                      const rpc::RpcServer& server) {
-  Status renewal_status;
-  TaskGroup renewal_check(environment.runtime);
-  renewal_check.spawn(check_renewals(environment, rpc, server, renewal_status));
-  const Result<cluster::MembershipStatus> status = co_await cluster::fetch_membership_status(
-      environment, rpc, LeaseTiming(environment.config).base_period / 2);
-  if (!status.ok()) {
-    // The election may need the merge.
-    co_await renewal_check.join();
-    co_return renewal_status;
+Task<> admit_waiting_disks(const Environment& environment, rpc::RpcClient& rpc, const DiskSurvey& survey,
+                           const RepairLog& log) {
+  proto::AdmitDiskRequest request;
+  for (const DiskId disk : survey.list_disks(std::bind_front(&DiskSurvey::is_waiting, &survey))) {
+    const proto::DiskWait& wait = survey.replies[disk]->wait();
+    log(fmt::format("Admitting the {} disk of {}: what only its predecessor held is lost",
+                    cluster::describe_wait_cause(wait.cause()), survey.table.entries[disk].name));
+    request.add_wait_ids(wait.id());
   }
-  for (const auto& [incarnation, lease] : status->leases) {
-    // The commit of this expulsion may need the damaged set.
-    if (!lease.expulsion_reason.empty() && lease.remaining_time == Duration::zero()) continue;
-    const cluster::Member* member = status->view.find_active_member(incarnation);
-    if (member != nullptr && member->role == cluster::MemberRole::kNode &&
-        member->name != cluster::kRepairMemberName)
-      co_return make_mounted_node_error(member->name);
-  }
-  co_return Status();
+  co_await cluster::call_block_servers<proto::AdmitDiskReply>(environment.runtime, rpc, survey.table, request,
+                                                              LeaseTiming(environment.config).peer_timeout);
+}
+
+Task<> salvage_replica_sets(const Environment& environment, rpc::RpcClient& rpc, const DiskSurvey& survey,
+                            const RepairLog& log) {
+  log("Merging the damaged replicas of some metadata: any file or directory may be outdated");
+  const proto::SalvageMetadataRequest request;
+  co_await cluster::call_block_servers<proto::SalvageMetadataReply>(
+      environment.runtime, rpc, survey.table, request, LeaseTiming(environment.config).peer_timeout);
+}
+
+Status check_admission(const Config& config, const DiskSurvey& survey) {
+  return survey.is_admission_blocked(config) ? make_error(EUCLEAN, survey.describe_blocked_admission(config))
+                                             : Status();
 }
 
 }  // namespace
 
-Task<Status> watch_replica_sets(Environment environment, const rpc::RpcServer& server,
-                                const RepairLog* repair_log) {
+Task<Status> wait_for_block_servers(Environment environment, const RepairOptions& repair) {
+  const Config& config = environment.config;
   rpc::RpcClient rpc(environment, kNoIncarnation);
-  const proto::BlockServerStatusRequest status_request;
-  const proto::SalvageMetadataRequest salvage_request;
-  const TimePoint departure_deadline =
-      environment.runtime.get_time() + get_departure_timeout(environment.config);
-  TimePoint last_listable_time = environment.runtime.get_time();
-  for (;; co_await environment.runtime.sleep_for(LeaseTiming(environment.config).base_period / 10)) {
-    co_await block::fetch_disk_table(environment, rpc, environment.runtime.get_random_number());
-    const auto replies =
-        co_await call_block_servers<proto::BlockServerStatusReply>(environment, rpc, status_request);
-    const Status listing_status = check_groups_can_list(environment.disk_directory.get_table(), replies);
-    if (listing_status.ok()) last_listable_time = environment.runtime.get_time();
-    if (!listing_status.ok() &&
-        environment.runtime.get_time() > last_listable_time + 2 * LeaseTiming(environment.config).base_period)
-      co_return listing_status;
-    if (std::ranges::none_of(replies, [](const auto& entry) { return entry.second.needs_salvage(); }))
-      continue;
-    if (repair_log == nullptr) {
-      co_return make_error(EUCLEAN,
-                           "every replica of some metadata is damaged, so it cannot be checked; "
-                           "gyrefs fsck --repair makes the rest of it available");
-    }
-    if (const Status status = co_await check_no_node_is_mounted(environment, rpc, server); !status.ok()) {
-      if (has_error(status, EBUSY) && environment.runtime.get_time() > departure_deadline) co_return status;
-      continue;
-    }
-    (*repair_log)("Merging the damaged replicas of some metadata: any file or directory may be outdated");
-    co_await call_block_servers<proto::SalvageMetadataReply>(environment, rpc, salvage_request);
+  const TimePoint deadline = environment.runtime.get_time() + get_startup_timeout(config);
+  for (;; co_await environment.runtime.sleep_for(get_poll_interval(config))) {
+    const Status status =
+        check_absent_disks(config, co_await cluster::survey_known_disks(environment, rpc), repair);
+    if (status.ok() || environment.runtime.get_time() >= deadline) co_return status;
+    // The leader's disk table lacks the entries of the configuration that have not been added.
+    std::ignore = co_await cluster::fetch_cluster_view(environment, rpc, get_poll_interval(config));
   }
+}
+
+Task<Status> watch_replica_sets(Environment environment, const RepairOptions* repair) {
+  const Config& config = environment.config;
+  Runtime& runtime = environment.runtime;
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  PersistentErrorFilter listing_filter(runtime, 2 * LeaseTiming(config).base_period);
+  PersistentErrorFilter admission_filter(runtime, get_startup_timeout(config));
+  PersistentErrorFilter absence_filter(runtime, get_startup_timeout(config));
+  NodeExpeller expeller(environment, rpc);
+  for (bool has_found_loss = false;; co_await runtime.sleep_for(get_poll_interval(config))) {
+    const DiskSurvey survey = co_await cluster::survey_known_disks(environment, rpc);
+    CO_RETURN_IF_ERROR(listing_filter.filter_status(check_groups_can_list(survey)));
+    Status admission = check_admission(config, survey);
+    // The leader admits the disks itself if the other failures end.
+    if (!survey.has_too_many_waiting_disks(config)) admission = admission_filter.filter_status(admission);
+    const bool has_loss = !admission.ok() || survey.needs_salvage();
+    if (repair == nullptr) {
+      CO_RETURN_IF_ERROR(admission);
+      if (has_loss) co_return make_error(EUCLEAN, kDamagedMetadataMessage);
+      continue;
+    }
+
+    const Status absence = has_loss ? check_absent_disks(config, survey, *repair) : Status();
+    CO_RETURN_IF_ERROR(absence_filter.filter_status(absence));
+    if (!absence.ok()) continue;
+    has_found_loss |= has_loss;
+    if (!has_found_loss || !co_await expeller.expel_nodes(survey, repair->log)) continue;
+    if (!admission.ok()) co_await admit_waiting_disks(environment, rpc, survey, repair->log);
+    if (survey.needs_salvage()) co_await salvage_replica_sets(environment, rpc, survey, repair->log);
+  }
+}
+
+Task<Status> acknowledge_metadata_loss(Environment environment, const RepairOptions& repair) {
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  const DiskSurvey survey = co_await cluster::survey_known_disks(environment, rpc);
+  if (!survey.has_metadata_loss()) co_return Status();
+  repair.log(
+      "Accepting the loss of metadata: whole directories or the last changes may be missing, so compare the "
+      "files with a backup");
+  const proto::AcknowledgeMetadataLossRequest request;
+  const auto replies = co_await cluster::call_block_servers<proto::AcknowledgeMetadataLossReply>(
+      environment.runtime, rpc, survey.table, request, kMaxDiskLatency);
+  const std::string names =
+      survey.join_disk_names([&](DiskId disk) { return !survey.has_failed(disk) && !replies[disk].ok(); });
+  if (names.empty()) co_return Status();
+  co_return make_error(EIO, fmt::format("no answer from {}, which may still report the loss of metadata; "
+                                        "repeat gyrefs fsck --repair",
+                                        names));
 }
 
 }  // namespace gyrefs::fsck

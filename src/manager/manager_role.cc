@@ -1,8 +1,9 @@
 #include "manager/manager_role.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fs/node.h"
 #include "manager/recovery.h"
-#include "manager/swapped_disks.h"
 #include "proto/manager.pb.h"
 #include "space/server/space_manager.h"
 #include "token/token_server.h"
@@ -78,7 +79,6 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
     gauges.add("damaged_objects", damage.damaged_objects.size());
     gauges.add("damaged_logs", damage.damaged_logs.size());
   });
-  co_await wait_while_disks_may_be_swapped(context);
   co_await wait_for_predecessors(membership, cluster::MemberState::kFenced);
   const Recovery recovery(node, manager);
   co_await wait_for_predecessors(membership, cluster::MemberState::kMetadataReplayed);
@@ -91,6 +91,9 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
     co_await context.runtime.sleep_for(context.config.lease_duration);
     co_return co_await membership.leave();
   }
+  manager.set_unused_disk_predicate(
+      std::bind_front(&space::SpaceManager::is_disk_unused, space_manager->get()));
+  const absl::Cleanup reset_predicate = [&] { manager.set_unused_disk_predicate({}); };
   Quiescer quiescer{node};
   rpc::RpcService service(context, server);
   service.add_method(&quiescer, &Quiescer::quiesce);

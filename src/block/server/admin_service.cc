@@ -9,6 +9,13 @@ namespace {
 constexpr Duration kScrubStepDuration = 1s;
 constexpr Duration kMinScrubInterval = 1s;
 
+// The target of a move does not count, because its source has the entries.
+bool is_incomplete_member(const ReplicaTable::value_type& entry) {
+  const Integrity integrity = entry.second.get_state().integrity();
+  return entry.second.is_member() &&
+         (integrity == proto::ReplicaState::EMPTY || integrity == proto::ReplicaState::DAMAGED);
+}
+
 }  // namespace
 
 AdminService::AdminService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
@@ -58,6 +65,7 @@ Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
   reply.mutable_metadata_usage()->set_has_deferred_entries(has_deferred_entries(replicas_));
   reply.set_has_metadata_loss(has_loss());
   reply.set_needs_salvage(needs_salvage(replicas_));
+  reply.set_has_incomplete_replica(std::ranges::any_of(replicas_, is_incomplete_member));
   co_return reply;
 }
 
@@ -83,13 +91,11 @@ bool AdminService::has_loss() const {
 Task<Result<proto::AcknowledgeMetadataLossReply>> AdminService::acknowledge_loss(
     const proto::AcknowledgeMetadataLossRequest& /*request*/, rpc::CallContext& /*context*/) {
   co_await store_.wait_for_space();
-  proto::AcknowledgeMetadataLossReply reply;
-  reply.set_had_metadata_loss(has_loss());
   for (auto& [replica_set, replica] : replicas_) {
     if (replica.has_loss()) replica.acknowledge_loss();
   }
   co_await store_.flush();
-  co_return reply;
+  co_return proto::AcknowledgeMetadataLossReply();
 }
 
 Task<Result<proto::ScrubMetadataReply>> AdminService::handle_scrub(const proto::ScrubMetadataRequest& request,

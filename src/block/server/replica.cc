@@ -219,6 +219,7 @@ void Replica::finish_catch_up(bool is_unconfirmed) {
 
 void Replica::record_loss(bool is_total, uint32_t last_boot_time) {
   environment_.count_event("probe_metadata_loss");
+  if (is_total) environment_.count_event("probe_total_metadata_loss");
   environment_.logger.error(
       "replica set {}: more than fault_tolerance = {} replicas have lost their contents", replica_set_,
       environment_.config.fault_tolerance);

@@ -59,7 +59,7 @@ class Replica {
   uint32_t get_total_loss_count() const {
     return state_.total_loss_count() > state_.acknowledged_loss_count() ? state_.total_loss_count() : 0;
   }
-  // A set without a complete replica ends its catch-up only when an administrator allows it.
+  // With more than f incomplete replicas, a catch-up ends only when gyrefs fsck --repair allows it.
   enum class Salvage : uint8_t { kUnneeded, kNeeded, kAllowed };
   Salvage get_salvage() const { return salvage_; }
   void set_salvage(Salvage salvage) {

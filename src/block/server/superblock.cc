@@ -290,4 +290,10 @@ Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk&
   co_return DiskIdentity{stored.cluster_id, layout, encode_superblock(superblock)};
 }
 
+Task<Result<bool>> is_disk_blank(const Environment& environment, Disk& disk, DiskId disk_id) {
+  CO_ASSIGN_OR_RETURN(const Superblock expected, make_superblock(environment.config, disk, disk_id));
+  CO_ASSIGN_OR_RETURN(const SuperblockCopies copies, co_await read_superblock(environment, disk, expected));
+  co_return !copies.stored;
+}
+
 }  // namespace gyrefs::block

@@ -30,4 +30,7 @@ Task<Result<StoredSettings>> read_stored_settings(const Environment& environment
 // refuses.
 Task<Result<DiskIdentity>> load_superblock(const Environment& environment, Disk& disk, DiskId disk_id);
 
+// Makes the checks of read_stored_lease_duration, and returns true if the disk is zeroed.
+Task<Result<bool>> is_disk_blank(const Environment& environment, Disk& disk, DiskId disk_id);
+
 }  // namespace gyrefs::block

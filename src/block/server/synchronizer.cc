@@ -272,7 +272,6 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
   size_t report_count = 0;
   size_t caught_up_count = 0;
   size_t complete_count = 0;
-  bool is_any_damaged = false;
   for (size_t slot = 0; slot < reports_.size(); ++slot) {
     const bool is_own = slot == replica_.get_own_slot();
     if (!is_own && !has_current_report(slot)) {
@@ -282,16 +281,15 @@ bool Synchronizer::is_catch_up_complete(bool is_timed_out) const {
     }
     const proto::ReplicaState& state = is_own ? get_own_slot_state() : reports_[slot]->state();
     ++report_count;
-    is_any_damaged |= state.integrity() == proto::ReplicaState::DAMAGED;
     if (!replica_.is_complete(state)) continue;
     ++complete_count;
     if (!is_own && reports_[slot]->is_caught_up()) ++caught_up_count;
   }
   const size_t majority = reports_.size() / 2 + 1;
-  // Without any complete replica, a damaged one would present older values as current.
+  // Beyond the fault tolerance, the set could present older values as current. That needs a repair's consent.
   return caught_up_count >= majority || (is_timed_out && complete_count >= majority) ||
          (report_count == reports_.size() && !needs_source_report() &&
-          (complete_count > 0 || !is_any_damaged));
+          (!is_beyond_fault_tolerance() || !GYREFS_GUARD(salvage_consent)));
 }
 
 size_t Synchronizer::count_complete_peers() const {

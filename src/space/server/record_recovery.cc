@@ -1,8 +1,11 @@
 #include "space/server/record_recovery.h"
 
+#include "base/guard.h"
 #include "base/key_encoding.h"
 #include "base/timeouts.h"
+#include "cluster/damage_reporting.h"
 #include "runtime/backoff.h"
+#include "space/server/table_salvage.h"
 
 namespace gyrefs::space {
 namespace {
@@ -144,15 +147,31 @@ Task<Status> RecordRecovery::replace_entries(const Region& region,
   co_return Status();
 }
 
+bool RecordRecovery::can_skip_absent_disks() {
+  const TimePoint now = environment_.runtime.get_time();
+  if (!cluster::is_repair_running(view_)) {
+    skip_time_ = TimePoint::max();
+    return !GYREFS_GUARD(salvage_needs_all_disks);
+  }
+  // A block server that has answered the repair may have no lease yet.
+  skip_time_ = std::min(skip_time_, now + LeaseTiming(environment_.config).disk_down_timeout);
+  return now >= skip_time_;
+}
+
 template <typename T>
 Task<Result<T>> RecordRecovery::call_disk(DiskId disk, std::function<Task<Result<T>>()> call) {
-  Result<T> result = make_error(ClusterError::kUnreachable, fmt::format("disk {} is not up", disk));
   Backoff backoff(environment_.runtime, kPeerRetry);
-  for (int attempt = 0; !result.ok() && attempt < kDiskAttemptCount && view_.disks[disk].is_up(); ++attempt) {
-    if (attempt > 0) co_await backoff.wait_for_retry();
-    result = co_await call();
+  for (int failure_count = 0;; co_await backoff.wait_for_retry()) {
+    Result<T> result = make_error(ClusterError::kUnreachable, fmt::format("disk {} is not up", disk));
+    if (view_.disk_table.entries[disk].phase == DiskPhase::kRemoved) co_return result;
+    if (view_.disks[disk].is_up()) result = co_await call();
+    const bool is_absent = has_error(result, ClusterError::kUnreachable) ||
+                           has_error(result, ClusterError::kUnavailable) || has_error(result, ETIMEDOUT);
+    if (result.ok() || (is_absent ? can_skip_absent_disks() : ++failure_count == kDiskAttemptCount))
+      co_return result;
+    if (!view_.disks[disk].is_up() && !std::exchange(has_logged_wait_, true))
+      environment_.logger.error("{}", kSalvageWaitMessage);
   }
-  co_return result;
 }
 
 Task<std::vector<block::ShardRows>> RecordRecovery::list_shards(DiskId disk, RegionId first_region) {

@@ -27,10 +27,12 @@ class RecordRecovery {
   Task<Result<std::vector<storage::ObjectEntry>>> read_entries(RegionId id);
   Task<Status> replace_entries(const Region& region, const std::vector<storage::ObjectEntry>& old_entries);
 
-  // Returns no shards for a disk that does not answer.
+  // Returns no shards for a disk that is skipped.
   Task<std::vector<block::ShardRows>> list_shards(DiskId disk, RegionId first_region);
   Task<> read_sector(RegionId id, SampledShard& shard, uint64_t row);
-  // Repeats `call` a few times while it fails and `disk` is up.
+  // The regions with shards on an absent disk may be dropped for good, which only a repair may accept.
+  bool can_skip_absent_disks();
+  // Repeats `call` while `disk` is absent and cannot be skipped, and a few times after any other failure.
   template <typename T>
   Task<Result<T>> call_disk(DiskId disk, std::function<Task<Result<T>>()> call);
   Task<std::optional<RegionLayout>> recover_layout(RegionId id, std::vector<SampledShard> shards);
@@ -50,6 +52,8 @@ class RecordRecovery {
   StripePolicy policy_;
   block::BlockClient blocks_;
   std::vector<uint64_t> free_sector_counts_ = std::vector<uint64_t>(kMaxDiskCount);
+  TimePoint skip_time_ = TimePoint::max();
+  bool has_logged_wait_ = false;
 };
 
 }  // namespace gyrefs::space

@@ -10,20 +10,6 @@
 #include "space/server/table_salvage.h"
 
 namespace gyrefs::space {
-namespace {
-
-Task<> wait_for_joined_node(cluster::Membership& membership) {
-  // The member that a restored cluster record assumes has no join_id.
-  const auto is_joined_node = [](const auto& entry) {
-    const cluster::Member& member = entry.second;
-    return member.role == cluster::MemberRole::kNode && member.state == cluster::MemberState::kActive &&
-           member.join_id != 0;
-  };
-  while (std::ranges::none_of(membership.get_view().members, is_joined_node))
-    co_await membership.get_view_condition().wait();
-}
-
-}  // namespace
 
 struct SpaceManager::Components {
   Components(const Environment& parent, cluster::Membership& leader, rpc::RpcServer& server,
@@ -145,13 +131,6 @@ Task<Result<std::unique_ptr<SpaceManager>>> SpaceManager::open(Environment envir
                                                                rpc::RpcServer& server,
                                                                storage::ObjectStore& objects) {
   CO_ASSIGN_OR_RETURN(storage::Object* const object, co_await objects.open(kRegionTableObject));
-  // A salvaged table may supersede the lost one, and lacks the records that cannot be recovered.
-  if (!object->exists() && object->get_loss_count() > 0) {
-    environment.logger.error(
-        "the region table is lost; if disks were swapped by mistake, stop every manager and block server, "
-        "and put them back before any mount, scrub or fsck");
-    co_await wait_for_joined_node(membership);
-  }
   std::unique_ptr<SpaceManager> manager(new SpaceManager(environment, membership, server, objects, *object));
   if (needs_salvage(*object) || !(co_await manager->start_components()).ok()) {
     CO_RETURN_IF_ERROR(co_await manager->restart_after_salvage());
@@ -196,5 +175,10 @@ Task<> SpaceManager::salvage_on_damage() {
 }
 
 SpaceManager::~SpaceManager() = default;
+
+bool SpaceManager::is_disk_unused(DiskId disk) const {
+  return components_ != nullptr && membership_.get_view().damage.is_empty() &&
+         components_->table->get_disk_totals(disk).sector_count == 0;
+}
 
 }  // namespace gyrefs::space

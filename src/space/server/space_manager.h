@@ -20,6 +20,9 @@ class SpaceManager {
                                                           storage::ObjectStore& objects);
   ~SpaceManager();
 
+  // True if the region table is intact, and has no shard on `disk`.
+  bool is_disk_unused(DiskId disk) const;
+
  private:
   struct Components;
   SpaceManager(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,

@@ -81,60 +81,46 @@ def test_status_follows_failures_and_repair(cluster):
 
 
 def wipe_disks(cluster, *indices):
-    """Restarts the cluster with those disks zeroed."""
+    """Restarts the block servers and managers with those disks zeroed."""
     cluster.down()
     for index in indices:
         zero_file(cluster.get_disk_path(f"block-server-{index}"))
-    cluster.up()
+    cluster.up(nodes=0)
 
 
-def reports_metadata_loss(cluster):
+def reports_waiting_disks(cluster):
     status = get_status(cluster)
-    return status["health"] == "critical" and "metadata may be lost" in " ".join(status["problems"])
+    return status["health"] == "critical" and "disks wait for admission" in " ".join(status["problems"])
 
 
-def test_status_reports_a_wipe_beyond_the_fault_tolerance_until_it_is_acknowledged(make_cluster):
+def test_status_reports_a_wipe_beyond_the_fault_tolerance_until_the_repair(make_cluster):
     cluster = make_cluster(**SMALL_CLUSTER, lease_duration=SHORT_LEASE)
     (cluster.mounts[0] / "file").write_bytes(b"data")
     wipe_disks(cluster, 2)
     wait_for_health(cluster, "healthy")
-    wipe_disks(cluster, 0, 1)
-    assert reports_metadata_loss(cluster)
-    result = cluster.fsck()
-    assert result.returncode == 0 and "metadata may be lost" in result.stdout
-    cluster.up()
-    assert reports_metadata_loss(cluster)
-
-    cluster.terminate("block-server-0")
-    assert "no answer from block-server-0" in get_error_message("acknowledge-metadata-loss",
-                                                                cluster.config_path)
-    # It learns the acknowledgement from its peers.
-    cluster.start("block-server-0")
-    wait_for_health(cluster, "healthy")
-    assert "No loss" in run_gyrefs("acknowledge-metadata-loss", cluster.config_path).stdout
-    assert "may be lost" not in cluster.fsck().stdout
-
-    wipe_disks(cluster, 1, 2)
-    assert reports_metadata_loss(cluster)
-    assert "Acknowledged" in run_gyrefs("acknowledge-metadata-loss", cluster.config_path).stdout
-    wait_for_health(cluster, "healthy")
+    for indices in ((0, 1), (1, 2)):
+        wipe_disks(cluster, *indices)
+        assert reports_waiting_disks(cluster)
+        assert "disks wait for admission" in get_error_message("fsck", cluster.config_path)
+        assert reports_waiting_disks(cluster)
+        assert "Accepting the loss of metadata" in run_gyrefs("fsck", cluster.config_path, "--repair").stdout
+        wait_for_health(cluster, "healthy")
+        assert "may be lost" not in cluster.fsck().stdout
+    cluster.up(nodes=1)
+    assert (cluster.mounts[0] / "file").read_bytes() == b"data"
 
 
-def test_status_reports_lost_inodes_after_a_failed_fsck(make_cluster):
+def test_repair_reports_the_inodes_that_a_wipe_has_lost(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=6, managers=1, disk_size="64MiB", fault_tolerance=1,
                            lease_duration=SHORT_LEASE)
-    cluster.expects_clean_fsck = False
     for index in range(60):
         (cluster.mounts[0] / str(index)).write_bytes(b"data")
     # A log that is replayed after the wipe would restore the inodes.
     cluster.terminate("node-0")
     wait_until(lambda: "node-0" not in get_states(get_status(cluster)["members"]))
     wipe_disks(cluster, 3, 4, 5)
-    # The mount does not wait for the catch-up of the wiped replica set, at whose end the loss is known.
-    wait_until(lambda: reports_metadata_loss(cluster))
-    assert "missing inode" in cluster.fsck().stdout
-    cluster.up()
-    assert reports_metadata_loss(cluster)
+    assert reports_waiting_disks(cluster)
+    assert re.search(r"whose inode \d+ is lost", run_gyrefs("fsck", cluster.config_path, "--repair").stdout)
 
 
 def test_status_watch_prints_one_json_line_for_each_report(cluster):
@@ -367,7 +353,7 @@ def test_scrub_fails_if_every_replica_of_an_entry_is_corrupt(make_cluster):
         corrupt_directory_entry(cluster.get_disk_path(name))
     cluster.expects_clean_fsck = False
     # The damaged replica set also has the cluster record, so the leader can resign during the scrub.
-    assert re.search("every replica of some metadata is damaged|no answer from a cluster manager",
+    assert re.search("replicas of some metadata are damaged|no answer from a cluster manager",
                      get_error_message("scrub", cluster.config_path))
 
 

@@ -54,7 +54,8 @@ def test_fsck_waits_for_the_repair_of_a_zeroed_disk(cluster):
 def test_repair_beside_a_stopped_disk_leaves_no_damage_report(cluster):
     cluster.terminate("node-0")
     cluster.terminate("block-server-1")
-    result = run_gyrefs("fsck", cluster.config_path, "--repair", check=False)
+    assert "no answer from block-server-1" in get_error_message("fsck", cluster.config_path, "--repair")
+    result = run_gyrefs("fsck", cluster.config_path, "--repair", "--without", "block-server-1", check=False)
     assert "on disk 1 is unreadable" in result.stdout
     cluster.up()
     wait_until(lambda: run_gyrefs("status", cluster.config_path, check=False).returncode == 0)

@@ -1,4 +1,4 @@
-"""fsck and disk replace say for what they wait, and a repair merges nothing while it has to wait."""
+"""fsck and disk replace say for what they wait, and no node keeps its incarnation across a merge."""
 
 import contextlib
 import mmap
@@ -10,23 +10,39 @@ import repair_waits_support
 from damage_support import get_report
 from fault_support import get_leader
 from harness import MIB, get_error_message, make_command, run_gyrefs, wait_until, zero_file
+from known_issue_cache_support import is_successful
 from repair_waits_support import capture_output, corrupt_all_replicas, start_full_cluster_with_zeroed_disk
 
 cluster = repair_waits_support.cluster
 
 FILE_CONTENT = b"MARKER" * 100
 # The damaged replica set can also have the cluster record, so the leader can resign during the scrub.
-SCRUB_ERROR = re.compile("every replica of some metadata is damaged|no answer from a cluster manager")
+SCRUB_ERROR = re.compile("replicas of some metadata are damaged|no answer from a cluster manager")
 
 
-def test_repair_without_a_leader_merges_no_replicas_while_a_node_is_mounted(cluster):
+def test_repair_without_a_leader_ends_the_incarnation_of_a_mounted_node(cluster):
     corrupt_all_replicas(cluster)
     cluster.restart("manager-0")
-    output = capture_output("fsck", cluster.config_path, "--repair", timeout=90)
-    assert "Merging" not in output
-    assert "is mounted" in output
-    cluster.kill("node-0")
     assert "Merging" in run_gyrefs("fsck", cluster.config_path, "--repair").stdout
+    assert cluster.get_stats(0)["expulsion_count"] > 0
+
+
+def test_files_of_a_node_that_was_paused_during_a_merge_survive_its_crash(cluster):
+    corrupt_all_replicas(cluster)
+    cluster.pause("node-0")
+    cluster.restart("manager-0")
+    paths = [cluster.mounts[0] / f"new-{index}" for index in range(10)]
+    command = ["timeout", "40", *make_command("fsck", cluster.config_path, "--repair")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as repair:
+        any("joined the cluster" in line for line in repair.stdout)
+        cluster.resume("node-0")
+        # The expulsion of the node must not depend on the rest of the repair.
+        repair.terminate()
+    wait_until(lambda: is_successful(paths[0].touch))
+    for path in paths:
+        path.write_bytes(b"d" * 15000)
+    cluster.restart("node-0")
+    assert [path.name for path in paths if not is_successful(path.read_bytes)] == []
 
 
 def store_inline_file(cluster, manager_count=1):

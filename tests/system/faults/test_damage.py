@@ -176,8 +176,8 @@ def test_repair_ends_if_the_rest_of_a_lost_row_is_on_a_stopped_disk(cluster):
         cluster.start(name)
     run_gyrefs("fsck", cluster.config_path, check=False)
     cluster.terminate(stopped_name)
-    result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), capture_output=True,
-                            text=True, timeout=90)
+    result = subprocess.run(make_command("fsck", cluster.config_path, "--repair", "--without", stopped_name),
+                            capture_output=True, text=True, timeout=90)
     assert result.returncode == 1 and "needs a block server that is down" in result.stderr
     run_repair(cluster)
     cluster.up()
@@ -192,11 +192,12 @@ def test_metadata_without_a_complete_replica_waits_for_the_repair(cluster):
     corrupt_blocks(cluster, lambda inode, index: inode == damaged_inode, updates_checksum=False)
     result = cluster.fsck()
     assert result.returncode == 1 and "--repair" in result.stderr
-    assert "may be outdated" in run_repair(cluster)
+    output = run_repair(cluster)
+    assert "may be outdated" in output and "Accepting the loss of metadata" in output
     cluster.up()
     (cluster.mounts[0] / "new").write_bytes(CONTENTS)
     assert (cluster.mounts[1] / "new").read_bytes() == CONTENTS
-    assert "metadata may be lost" in " ".join(get_report(cluster)["problems"])
+    wait_until(lambda: get_report(cluster)["health"] == "healthy")
 
 
 def test_repair_merges_the_replicas_on_disks_that_its_configuration_lacks(cluster):
@@ -209,9 +210,9 @@ def test_repair_merges_the_replicas_on_disks_that_its_configuration_lacks(cluste
     corrupt_blocks(cluster, lambda inode, index: inode > 1, updates_checksum=False)
     for name in [server["name"] for server in cluster.load_config()["block_server"]] + ["manager-0"]:
         cluster.start(name)
-    wait_until(lambda: "every replica" in " ".join(get_report(cluster)["problems"]))
+    wait_until(lambda: "metadata are damaged" in " ".join(get_report(cluster)["problems"]))
     subprocess.run(make_command("fsck", old_config_path, "--repair"), check=True, timeout=90)
-    wait_until(lambda: "every replica" not in " ".join(get_report(cluster)["problems"]))
+    wait_until(lambda: "metadata are damaged" not in " ".join(get_report(cluster)["problems"]))
 
 
 @contextlib.contextmanager
@@ -232,7 +233,7 @@ def corrupt_replicas_while_mounted(cluster):
             os.fsync(descriptor)
     with subprocess.Popen(["cat", path]):
         try:
-            wait_until(lambda: "every replica" in " ".join(get_report(cluster)["problems"]))
+            wait_until(lambda: "metadata are damaged" in " ".join(get_report(cluster)["problems"]))
             yield
         finally:
             # The leader cannot commit these expulsions, because its record is in the damaged set.
@@ -245,12 +246,11 @@ def test_repair_merges_replicas_once_the_leases_of_all_nodes_have_ended(cluster)
     assert "Merging" in run_gyrefs("fsck", cluster.config_path, "--repair").stdout
 
 
-def test_repair_of_damaged_replicas_names_the_mounted_node(cluster):
+def test_repair_of_damaged_replicas_expels_the_mounted_nodes(cluster):
     with corrupt_replicas_while_mounted(cluster):
-        result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), capture_output=True,
-                                text=True, timeout=90)
-    assert result.returncode == 1 and re.search("node-[01] is mounted", result.stderr)
-    run_repair(cluster)
+        output = run_gyrefs("fsck", cluster.config_path, "--repair").stdout
+        assert "Merging" in output
+        assert [cluster.get_stats(index)["expulsion_count"] > 0 for index in range(2)] == [True, True]
 
 
 def store_and_corrupt_file(cluster):
@@ -287,7 +287,7 @@ def test_documented_rsync_command_restores_lost_bytes(cluster, tmp_path):
     assert path.read_bytes() == CONTENTS
 
 
-def test_cluster_mounts_after_the_wipe_of_a_whole_replica_set(make_cluster):
+def test_cluster_mounts_after_the_repair_of_a_whole_replica_set(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=6, managers=1, disk_size="64MiB", fault_tolerance=1,
                            lease_duration=SHORT_LEASE)
     mount = cluster.mounts[0]
@@ -299,12 +299,11 @@ def test_cluster_mounts_after_the_wipe_of_a_whole_replica_set(make_cluster):
     # They hold the cluster record.
     for index in (1, 2, 3):
         zero_file(cluster.get_disk_path(f"block-server-{index}"))
+    run_repair(cluster)
     cluster.up()
     (mount / "new").write_bytes(CONTENTS)
     assert (mount / "new").stat().st_ino not in names
-    assert get_report(cluster)["damage"]["needs_repair"]
-
-    run_repair(cluster)
+    cluster.down()
     cluster.up()
     assert (mount / "new").read_bytes() == CONTENTS
     # The files are in lost+found if the root directory was on those disks too.

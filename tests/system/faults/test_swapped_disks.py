@@ -1,16 +1,32 @@
-"""More than fault_tolerance block servers start on zeroed disks, and the original disks are put back."""
+"""Zeroed disks beyond fault_tolerance wait for the original disks, or for a repair."""
 
 import os
-import shutil
 import subprocess
 import time
 
 import pytest
 from damage_support import get_report, stop_without_logs
-from harness import Cluster, make_command, wait_until, zero_file
-from rollback_support import start_and_wait_for_leader
+from disk_management_support import append_server
+from harness import Cluster, get_error_message, make_command, run_gyrefs, wait_until
 
-REGION_TABLE_DISKS = (4, 5, 0)
+SERVER_NAMES = [f"block-server-{index}" for index in range(6)]
+REGION_TABLE_NAMES = [SERVER_NAMES[index] for index in (4, 5, 0)]
+CLUSTER_RECORD_NAMES = SERVER_NAMES[1:4]
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=1, block_servers=6, managers=1, fault_tolerance=1, disk_size="64MiB",
+                        lease_duration="4s", operation_timeout="10s")
+
+
+@pytest.fixture
+def expected_files(cluster):
+    """The contents of some new files, by path."""
+    files = {cluster.mounts[0] / str(index): os.urandom(1 << 20) for index in range(10)}
+    for path, data in files.items():
+        path.write_bytes(data)
+    return files
 
 
 def stop_with_manager_log(cluster):
@@ -19,61 +35,159 @@ def stop_with_manager_log(cluster):
     cluster.kill_all()
 
 
-@pytest.mark.parametrize("disk_indexes, node_names, stop_cluster", [
-    pytest.param(REGION_TABLE_DISKS, [], stop_without_logs, id="no_logs"),
-    pytest.param(REGION_TABLE_DISKS, [], stop_with_manager_log, id="manager_log"),
-    pytest.param(REGION_TABLE_DISKS, [], Cluster.kill_all, id="node_log"),
-    pytest.param(REGION_TABLE_DISKS, ["node-0"], stop_without_logs, id="mounted"),
-    pytest.param((1, 2, 3), [], stop_without_logs, id="other_disks"),
-])
-def test_files_survive_a_start_with_swapped_disks(make_cluster, disk_indexes, node_names, stop_cluster):
-    cluster = make_cluster(nodes=1, block_servers=6, managers=1, fault_tolerance=1, disk_size="64MiB",
-                           lease_duration="4s", operation_timeout="10s")
-    cluster.expects_clean_fsck = False
-    expected_files = {cluster.mounts[0] / str(index): os.urandom(1 << 20) for index in range(10)}
-    for path, data in expected_files.items():
-        path.write_bytes(data)
-    stop_cluster(cluster)
-    disk_paths = [cluster.get_disk_path(f"block-server-{index}") for index in disk_indexes]
-    for disk_path in disk_paths:
-        saved_path = disk_path.rename(disk_path.with_suffix(".saved"))
-        disk_path.touch()
-        os.truncate(disk_path, saved_path.stat().st_size)
-    names = [*(f"block-server-{index}" for index in range(6)), "manager-0"]
-    start_and_wait_for_leader(cluster, names + node_names)
-    time.sleep(5)
-    cluster.down()
-    for disk_path in disk_paths:
-        disk_path.with_suffix(".saved").rename(disk_path)
-    start_and_wait_for_leader(cluster, names)
-    wait_until(lambda: "recovery is in progress" not in " ".join(get_report(cluster)["problems"]), timeout=30)
-    subprocess.run(make_command("fsck", cluster.config_path, "--repair"), check=True, timeout=120)
-    cluster.start("node-0")
+def swap_in_zeroed_disk(cluster, name):
+    disk_path = cluster.get_disk_path(name)
+    original_path = disk_path.rename(disk_path.with_suffix(".original"))
+    disk_path.touch()
+    os.truncate(disk_path, original_path.stat().st_size)
+
+
+def restore_original_disk(cluster, name):
+    disk_path = cluster.get_disk_path(name)
+    disk_path.with_suffix(".original").rename(disk_path)
+
+
+def assert_disks_are_zeroed(cluster, names):
+    assert [name for name in names if cluster.get_disk_path(name).read_bytes().strip(b"\0")] == []
+
+
+def assert_names_waiting_disks(message, names):
+    assert all(f"{name} (blank)" in message for name in names), message
+    assert "put back any disk that was swapped" in message and "gyrefs fsck --repair" in message
+
+
+def wait_for_blank_disks(cluster, names):
+    def list_blank_disks():
+        return {disk["name"] for disk in get_report(cluster)["disks"] if disk["state"] == "blank"}
+
+    wait_until(lambda: list_blank_disks() == set(names))
+
+
+def start_on_zeroed_disks(cluster, zeroed_names):
+    """Starts the block servers and the manager of the stopped `cluster`."""
+    for name in zeroed_names:
+        swap_in_zeroed_disk(cluster, name)
+    for name in (*SERVER_NAMES, "manager-0"):
+        cluster.start(name)
+    wait_for_blank_disks(cluster, zeroed_names)
+
+
+def restart_with_original_disks(cluster, names):
+    cluster.kill_all()
+    assert_disks_are_zeroed(cluster, names)
+    for name in names:
+        restore_original_disk(cluster, name)
+    cluster.up()
+
+
+def assert_files_are_intact(cluster, expected_files):
     assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
+    wait_until(lambda: get_report(cluster)["health"] == "healthy")
 
 
-def test_original_disks_serve_after_the_procedure_in_their_refusal(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
-    path = cluster.mounts[0] / "file"
-    data = os.urandom(1 << 20)
-    path.write_bytes(data)
-    cluster.down()
-    names = [f"block-server-{index}" for index in range(3)]
-    disk_paths = [cluster.get_disk_path(name) for name in names]
-    for disk_path in disk_paths:
-        shutil.copy(disk_path, disk_path.with_suffix(".saved"))
-        zero_file(disk_path)
-    for name in (*names, "manager-0"):
+@pytest.mark.parametrize("zeroed_names, stop_cluster", [
+    pytest.param(REGION_TABLE_NAMES, stop_without_logs, id="no_logs"),
+    pytest.param(REGION_TABLE_NAMES, stop_with_manager_log, id="manager_log"),
+    pytest.param(CLUSTER_RECORD_NAMES, stop_without_logs, id="other_disks"),
+    pytest.param(SERVER_NAMES[:5], Cluster.kill_all, id="one_survivor"),
+    pytest.param(SERVER_NAMES, Cluster.kill_all, id="all_disks"),
+])
+def test_files_survive_a_start_with_swapped_disks(cluster, expected_files, zeroed_names, stop_cluster):
+    stop_cluster(cluster)
+    start_on_zeroed_disks(cluster, zeroed_names)
+    # A leader would recover its predecessor in this interval.
+    time.sleep(5)
+    restart_with_original_disks(cluster, zeroed_names)
+    assert_files_are_intact(cluster, expected_files)
+
+
+@pytest.mark.parametrize("first_index", range(6))
+def test_files_of_a_dead_node_survive_a_mount_during_the_swap(cluster, expected_files, first_index):
+    zeroed_names = (2 * SERVER_NAMES)[first_index:first_index + 3]
+    cluster.kill_all()
+    start_on_zeroed_disks(cluster, zeroed_names)
+    report = get_report(cluster)
+    assert report["health"] == "critical"
+    assert_names_waiting_disks(" ".join(report["problems"]), zeroed_names)
+    assert_names_waiting_disks(get_error_message("fsck", cluster.config_path), zeroed_names)
+    # A leader that has survived the swap reports the disks as down after 3 s.
+    time.sleep(4)
+    refusal = get_error_message("mount", cluster.config_path, cluster.mounts[0])
+    assert_names_waiting_disks(refusal, zeroed_names)
+    assert_disks_are_zeroed(cluster, zeroed_names)
+    for name in zeroed_names:
+        assert f"the disk of {name} is blank" in cluster.read_logs()[name]
+        cluster.kill(name)
+        restore_original_disk(cluster, name)
         cluster.start(name)
-    wait_until(lambda: "put them back" in cluster.read_logs()["manager-0"], timeout=60)
-    cluster.kill(names[0])
-    disk_paths[0].with_suffix(".saved").rename(disk_paths[0])
-    refusal = subprocess.run(make_command("block-server", cluster.config_path, names[0]), capture_output=True,
-                             text=True, timeout=60)
-    assert "Keep its contents" in refusal.stderr and "stop every manager and block server" in refusal.stderr
+        time.sleep(0.5)
+    cluster.start("node-0")
+    assert_files_are_intact(cluster, expected_files)
     cluster.down()
-    for disk_path in disk_paths[1:]:
-        disk_path.with_suffix(".saved").rename(disk_path)
-    for name in (*names, "manager-0", "node-0"):
+    cluster.up()
+    assert_files_are_intact(cluster, expected_files)
+
+
+def test_files_are_readable_after_a_move_of_metadata_during_a_swap(cluster, expected_files):
+    cluster.kill_all()
+    start_on_zeroed_disks(cluster, REGION_TABLE_NAMES)
+    # A stopped block server has the same effect, but only after 60 s.
+    added_name = "block-server-6"
+    append_server(cluster, added_name, key="added")
+    run_gyrefs("disk", "add", cluster.config_path, added_name, "--no-wait")
+    cluster.start(added_name)
+    # The leader can move placement groups in this interval.
+    time.sleep(10)
+    restart_with_original_disks(cluster, REGION_TABLE_NAMES)
+    assert_files_are_intact(cluster, expected_files)
+
+
+def test_zeroed_disk_is_admitted_once_the_other_failed_group_returns(cluster, expected_files):
+    stopped_name, zeroed_name = SERVER_NAMES[0], SERVER_NAMES[3]
+    cluster.kill(stopped_name, zeroed_name)
+    swap_in_zeroed_disk(cluster, zeroed_name)
+    cluster.start(zeroed_name)
+    wait_until(lambda: f"the disk of {zeroed_name} waits for admission" in cluster.read_logs()["manager-0"])
+    assert_names_waiting_disks(" ".join(get_report(cluster)["problems"]), [zeroed_name])
+    cluster.start(stopped_name)
+    assert_files_are_intact(cluster, expected_files)
+
+
+def test_repair_expels_the_nodes_and_admits_the_disks(cluster, expected_files):
+    # Its contents are metadata, of which each replica set keeps one replica.
+    small_path = cluster.mounts[0] / "small"
+    small_path.write_bytes(b"data")
+    # The write reaches the third replica in this interval.
+    time.sleep(1)
+    zeroed_names = SERVER_NAMES[4:]
+    cluster.kill(*zeroed_names)
+    for name in zeroed_names:
+        swap_in_zeroed_disk(cluster, name)
         cluster.start(name)
-    assert path.read_bytes() == data
+    output = run_gyrefs("fsck", cluster.config_path, "--repair").stdout
+    assert "Expelling node node-0" in output and "Accepting the loss of metadata" in output
+    assert all(f"Admitting the blank disk of {name}" in output for name in zeroed_names)
+    for path, data in expected_files.items():
+        assert f"/{path.name}: lost bytes" in output or path.read_bytes() == data
+    assert_files_are_intact(cluster, {small_path: b"data"})
+
+
+def test_only_intact_disk_is_accepted_after_a_late_start(cluster):
+    cluster.down()
+    *zeroed_names, intact_name = SERVER_NAMES
+    for name in zeroed_names:
+        swap_in_zeroed_disk(cluster, name)
+    for name in (*zeroed_names, "manager-0"):
+        cluster.start(name)
+    error_message = get_error_message("fsck", cluster.config_path, "--repair")
+    assert f"no answer from {intact_name}" in error_message and "--without" in error_message
+    cluster.start(intact_name)
+    run_gyrefs("fsck", cluster.config_path, "--repair")
+    wait_until(lambda: get_report(cluster)["health"] == "healthy")
+
+
+def test_scrub_runs_after_the_repair_of_a_lost_region_table(cluster):
+    cluster.kill_all()
+    start_on_zeroed_disks(cluster, SERVER_NAMES)
+    run_gyrefs("fsck", cluster.config_path, "--repair")
+    subprocess.run(make_command("scrub", cluster.config_path), check=True, timeout=30)

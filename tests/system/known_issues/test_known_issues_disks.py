@@ -8,7 +8,7 @@ import time
 
 import pytest
 from damage_support import get_report
-from disk_management_support import append_server, edit_config, get_address, select_address
+from disk_management_support import edit_config, get_address, select_address
 from fault_support import get_leader
 from harness import make_command, run_gyrefs, wait_until, zero_file
 from namespace_cluster import NamespaceCluster
@@ -91,23 +91,6 @@ def make_six_disk_cluster(make_cluster, lease_duration="4s"):
     return cluster
 
 
-@pytest.mark.xfail(reason="the leader has chosen a new instance id", strict=False)
-def test_only_intact_disk_is_accepted_after_a_late_start(make_cluster):
-    cluster = make_six_disk_cluster(make_cluster)
-    cluster.down()
-    *zeroed_names, intact_name = SERVER_NAMES
-    for name in zeroed_names:
-        zero_file(cluster.get_disk_path(name))
-    start_and_wait_for_leader(cluster, [*zeroed_names, "manager-0"])
-    with subprocess.Popen(make_command("block-server", cluster.config_path, intact_name)) as server:
-        try:
-            wait_until(lambda: server.poll() is not None or get_report(cluster)["disks"][-1]["state"] == "up",
-                       timeout=30)
-            assert server.poll() is None, "the intact disk was refused"
-        finally:
-            server.kill()
-
-
 @pytest.mark.xfail(reason="the outdated majority is not recognized", strict=False)
 def test_files_survive_a_start_on_outdated_disk_images(make_cluster):
     cluster = make_six_disk_cluster(make_cluster)
@@ -154,83 +137,3 @@ def test_stopped_block_server_is_replaced_during_a_change_of_the_leader(make_clu
             command.kill()
             cluster.kill_all()
     assert command.returncode == 0, error_message
-
-
-def start_on_zeroed_disks(cluster, zeroed_names):
-    """Crashes `cluster`, and returns when its next leader waits for the original disks of `zeroed_names`."""
-    cluster.expects_clean_fsck = False
-    names = [name for name in cluster.pids if not name.startswith("node")]
-    cluster.kill_all()
-    for disk_path in map(cluster.get_disk_path, zeroed_names):
-        original_path = disk_path.rename(disk_path.with_suffix(".original"))
-        disk_path.touch()
-        os.truncate(disk_path, original_path.stat().st_size)
-    for name in names:
-        cluster.start(name)
-    wait_until(lambda: "put them back" in cluster.read_logs()["manager-0"], timeout=30)
-
-
-def restore_original_disks(cluster, names):
-    for disk_path in map(cluster.get_disk_path, names):
-        disk_path.with_suffix(".original").rename(disk_path)
-
-
-def write_random_files(cluster):
-    """Returns the contents of each new file, by path."""
-    expected_files = {cluster.mounts[0] / str(index): os.urandom(300_000) for index in range(8)}
-    for path, data in expected_files.items():
-        path.write_bytes(data)
-    return expected_files
-
-
-def verify_files_after_restart(cluster, expected_files):
-    start_and_wait_for_leader(cluster, [*SERVER_NAMES, "manager-0", "node-0"])
-    assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
-
-
-@pytest.mark.xfail(reason="the wait for a lost region table ends only when a node joins", strict=False)
-def test_scrub_runs_after_the_acknowledgement_of_a_lost_region_table(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="2s")
-    start_on_zeroed_disks(cluster, SERVER_NAMES[:3])
-    subprocess.run(make_command("acknowledge-metadata-loss", cluster.config_path), check=True, timeout=20)
-    result = subprocess.run(make_command("scrub", cluster.config_path), capture_output=True, text=True,
-                            timeout=8)
-    assert "does not serve" not in result.stderr
-
-
-@pytest.mark.xfail(reason="the leader keeps the record that it has restored during the swap", strict=False)
-def test_files_survive_the_return_of_swapped_disks_under_a_running_leader(make_cluster):
-    cluster = make_six_disk_cluster(make_cluster, lease_duration="2s")
-    expected_files = write_random_files(cluster)
-    zeroed_names = SERVER_NAMES[1:4]
-    start_on_zeroed_disks(cluster, zeroed_names)
-    for name in zeroed_names:
-        cluster.kill(name)
-        restore_original_disks(cluster, [name])
-        cluster.start(name)
-        time.sleep(0.5)
-    # The leader repeats its test for a loss in this interval.
-    time.sleep(2)
-    cluster.down()
-    verify_files_after_restart(cluster, expected_files)
-
-
-@pytest.mark.xfail(reason="moves of placement groups copy the empty replicas and their loss", strict=False)
-def test_files_are_readable_after_a_move_of_metadata_during_a_swap(make_cluster):
-    cluster = make_six_disk_cluster(make_cluster, lease_duration="2s")
-    expected_files = write_random_files(cluster)
-    zeroed_names = SERVER_NAMES[1:4]
-    start_on_zeroed_disks(cluster, zeroed_names)
-    # A stopped block server has the same effect, but only after 60 s.
-    added_name = "block-server-6"
-    append_server(cluster, added_name, key="added")
-    subprocess.run(make_command("disk", "add", cluster.config_path, added_name, "--no-wait"), check=True,
-                   timeout=20)
-    cluster.start(added_name)
-    wait_until(lambda: "finishing the move" in cluster.read_logs()["manager-0"], timeout=20)
-    # Further placement groups move in this interval.
-    time.sleep(5)
-    cluster.down()
-    restore_original_disks(cluster, zeroed_names)
-    cluster.start(added_name)
-    verify_files_after_restart(cluster, expected_files)

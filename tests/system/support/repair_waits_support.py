@@ -36,7 +36,7 @@ def corrupt_all_replicas(cluster):
                 if b"y" * 2000 in os.pread(descriptor, SECTOR_SIZE, offset):
                     os.pwrite(descriptor, b"corrupt", offset + 700)
     capture_output("scrub", cluster.config_path, timeout=7)
-    wait_until(lambda: "every replica" in " ".join(get_report(cluster)["problems"]), timeout=10)
+    wait_until(lambda: "metadata are damaged" in " ".join(get_report(cluster)["problems"]), timeout=10)
 
 
 @pytest.fixture

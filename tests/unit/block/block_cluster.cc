@@ -58,6 +58,16 @@ Task<> BlockCluster::wait_until_caught_up() {
   while (!is_caught_up()) co_await simulator.sleep_for(5ms);
 }
 
+Task<> BlockCluster::salvage_until_caught_up() {
+  const proto::SalvageMetadataRequest request;
+  do {
+    for (const BlockServerConfig& server : simulator.get_config().block_servers)
+      std::ignore =
+          co_await clients.rpc.call<proto::SalvageMetadataReply>(rpc::Peer{server.address}, request);
+    co_await simulator.sleep_for(100ms);
+  } while (!is_caught_up());
+}
+
 void BlockCluster::allocate_data_area(DiskId disk) {
   ShardRows shard{kTestShard, {}};
   shard.rows.insert({0, get_data_sector_count(simulator.get_config().block_servers[disk].disk_size)});

@@ -46,6 +46,8 @@ struct BlockCluster {
 
   bool is_caught_up() const;
   Task<> wait_until_caught_up();
+  // Lets the replica sets end their catch-ups beyond the fault tolerance, as a repair does.
+  Task<> salvage_until_caught_up();
   // Gives kTestShard every sector of the empty data area of `disk`, row r in sector r.
   void allocate_data_area(DiskId disk);
   // From now on gives each server the page quota that it asks for, as the leader would.

@@ -96,8 +96,9 @@ TEST_F(PagedReplicaTest, TotalLossCountsOnceAlthoughTheClocksDiffer) {
   cluster_.servers[2].process.set_wall_clock_offset(2s);
   uint32_t previous_count = 0;
   for (int round = 0; round < 3; ++round) {
-    simulator_.get_network().partition("disk-2", simulator_.get_driver().get_host());
     for (DiskId disk = 0; disk < 3; ++disk) cluster_.restart_with_snapshot(disk, {});
+    simulator_.run(cluster_.salvage_until_caught_up());
+    simulator_.get_network().partition("disk-2", simulator_.get_driver().get_host());
     const uint32_t loss_count = read_loss_count();
     EXPECT_GT(loss_count, std::exchange(previous_count, loss_count));
     simulator_.get_network().heal_all();
@@ -130,6 +131,7 @@ TEST_F(PagedReplicaTest, ScrubFindsACorruptPageInSeveralSteps) {
   simulator_.run(cluster_.wait_until_caught_up(), 30s);
   EXPECT_EQ(scrub_server(0), 0);
   for (const DiskId disk : {1, 2}) cluster_.restart_with_snapshot(disk, {});
+  simulator_.run(cluster_.salvage_until_caught_up());
   for (const uint64_t index : {100, 9001}) EXPECT_EQ(read_value(index), make_value(index));
 }
 

@@ -89,6 +89,7 @@ TEST_F(RollbackTest, ZeroedReplacementOfTheCurrentServerEndsTheStallWithAReport)
   start_without_current_server();
   EXPECT_ANY_THROW(read_value());
   cluster_.restart_with_snapshot(2, {});
+  simulator_.run(cluster_.salvage_until_caught_up());
   EXPECT_EQ(read_value(), "old value");
   EXPECT_TRUE(has_metadata_loss());
 }

@@ -80,6 +80,7 @@ TEST_F(VersionedBlocksTest, PausedServerDelaysNothingAndIsRepairedLater) {
   get_process(2).resume();
   simulator_.run_for(15s);
   for (const DiskId disk : {0, 1}) cluster_.restart_with_snapshot(disk, {});
+  simulator_.run(cluster_.salvage_until_caught_up());
   EXPECT_EQ(read().version.counter, counter_limit);
 }
 
@@ -209,6 +210,8 @@ TEST_F(LostCopyTest, LossBeyondTheFaultToleranceIsRememberedAcrossLaterWipes) {
   cluster_.restart_with_snapshot(0, {});
   cluster_.restart_with_snapshot(1, {});
   get_process(2).restart();
+  EXPECT_ANY_THROW(read());
+  simulator_.run(cluster_.salvage_until_caught_up());
   EXPECT_EQ(read().value, "old value");
   for (DiskId disk = 0; disk < cluster_.servers.size(); ++disk) {
     simulator_.run_for(10s);

@@ -93,6 +93,19 @@ class PlacementGroupTest : public testing::Test {
     for (SimulatedProcess* process : processes) process->restart();
   }
 
+  Result<fsck::FsckReport> try_repair(std::set<std::string> absent_disks = {}) {
+    const auto server = create_server(simulator_.get_driver());
+    const fsck::RepairLog log = [](const std::string&) {};
+    return simulator_.run(
+        fsck::repair_file_system(simulator_.get_environment(), *server, log, std::move(absent_disks)));
+  }
+
+  void run_repair() {
+    const auto report = try_repair();
+    ASSERT_OK(report);
+    EXPECT_THAT(report->problems, testing::IsEmpty());
+  }
+
   Simulator simulator_{1};
   std::optional<SimulatedCluster> cluster_;
   manager::DiskOperations operations_{simulator_.get_environment(), [](const manager::DiskProgress&) {}};
@@ -364,12 +377,21 @@ class SwappedDiskTest : public PlacementGroupTest {
     simulator_.run_for(30s);
   }
 
-  void run_repair() {
-    const auto server = create_server(simulator_.get_driver());
-    const fsck::RepairLog log = [](const std::string&) {};
-    const auto report = simulator_.run(fsck::repair_file_system(simulator_.get_environment(), *server, log));
-    ASSERT_OK(report);
-    EXPECT_THAT(report->problems, testing::IsEmpty());
+  // Runs a node for one minute, which may be unable to finish its mount.
+  void attempt_mount() {
+    SimulatedProcess& process = simulator_.add_process("node-during-swap");
+    process.start([&process](Environment environment) -> Task<> {
+      const auto server = create_server(process);
+      Node node(environment, *server, process.get_host());
+      co_await node.wait_until_ready();
+      co_await wait_forever();
+    });
+    simulator_.run_for(1min);
+    process.crash();
+  }
+
+  void expect_blank_disks(const PlacementGroup& group) {
+    for (const ReplicaSlot& slot : group.slots) EXPECT_TRUE(disks_[slot.disk]->take_snapshot().empty());
   }
 
   const std::string contents_ = std::string(4 * kMiB, 'a');
@@ -393,24 +415,24 @@ TEST_F(SwappedDiskTest, FileDataSurvivesAMountWithoutTheReplicasOfTheRegionTable
   const PlacementGroup group = get_region_table_group();
   stop_node();
   swap_disks(group);
-  start_node();
-  stop_node();
+  attempt_mount();
+  expect_blank_disks(group);
   swap_disks(group);
-  run_repair();
   start_node();
   EXPECT_TRUE(nodes_.back().read_file(inode) == contents_);
 }
 
-TEST_F(SwappedDiskTest, ClusterRecordThatIsOlderThanAFenceTableIsRestored) {
+TEST_F(SwappedDiskTest, NoLeaderIsElectedWithoutTheReplicasOfTheClusterRecord) {
   start_cluster(1, 6);
   const InodeId inode = write_file("large", contents_);
   const PlacementGroup group = get_record_group();
   stop_node();
+  const uint64_t term_count = simulator_.get_counter_total("leader_term_count");
   swap_disks(group);
-  const uint64_t restoration_count = simulator_.get_counter_total("probe_cluster_record_restored");
+  EXPECT_EQ(simulator_.get_counter_total("leader_term_count"), term_count);
+  expect_blank_disks(group);
   swap_disks(group);
-  ASSERT_GT(simulator_.get_counter_total("probe_cluster_record_restored"), restoration_count);
-  run_repair();
+  EXPECT_EQ(simulator_.get_counter_total("probe_cluster_record_restored"), 0);
   start_node();
   EXPECT_TRUE(nodes_.back().read_file(inode) == contents_);
 }
@@ -435,8 +457,6 @@ TEST_F(SwappedDiskTest, RepairFreesTheShardsOfLostRecords) {
   const PlacementGroup group = get_region_table_group();
   stop_node();
   swap_disks(group);
-  start_node();
-  stop_node();
   run_repair();
   start_node();
   for (int index = 0; index < kLargeFileCount; ++index)
@@ -453,21 +473,24 @@ class SwapWithFilesTest : public SwappedDiskTest {
     }
   }
 
-  void acknowledge_loss() {
-    rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
-    for (const BlockServerConfig& server : simulator_.get_config().block_servers) {
-      ASSERT_OK(simulator_.run(rpc.call<proto::AcknowledgeMetadataLossReply>(
-          rpc::Peer{server.address}, proto::AcknowledgeMetadataLossRequest(), {.timeout = 1s})));
-    }
-    simulator_.run_for(30s);
-  }
-
-  size_t count_lost_files_after_repair() {
-    run_repair();
+  size_t count_lost_files() {
     start_node();
     return std::ranges::count_if(large_inodes_, [this](InodeId inode) {
       return nodes_.back().try_to_read(inode).value_or("") != contents_;
     });
+  }
+
+  size_t count_lost_files_after_repair() {
+    run_repair();
+    return count_lost_files();
+  }
+
+  // The swap has been an ordinary outage, which needs no repair.
+  void expect_no_loss() {
+    EXPECT_EQ(count_lost_files(), 0);
+    nodes_.back().shut_down();
+    EXPECT_THAT(run_checker(simulator_, /*repairs=*/false).problems, testing::IsEmpty());
+    EXPECT_EQ(simulator_.get_counter_total("probe_metadata_loss"), 0);
   }
 
   std::vector<InodeId> large_inodes_;
@@ -483,7 +506,50 @@ TEST_P(SwapWithDeadNodeTest, FilesSurviveAStartWithoutAMount) {
   nodes_.back().get_process().crash();
   swap_disks(group);
   swap_disks(group);
-  EXPECT_EQ(count_lost_files_after_repair(), 0);
+  expect_no_loss();
+}
+
+TEST_P(SwapWithDeadNodeTest, FilesOfADeadNodeSurviveAMountDuringTheSwap) {
+  start_cluster(1, 6);
+  write_closed_files();
+  const PlacementGroup group = get_table().groups.at(GetParam());
+  nodes_.back().get_process().crash();
+  swap_disks(group);
+  attempt_mount();
+  swap_disks(group);
+  expect_no_loss();
+}
+
+// The leader has not yet seen the disks as down when their replacements request admission.
+TEST_P(SwapWithDeadNodeTest, FilesSurviveASwapUnderARunningLeader) {
+  start_cluster(1, 6);
+  write_closed_files();
+  const PlacementGroup group = get_table().groups.at(GetParam());
+  nodes_.back().get_process().crash();
+  for (const bool is_return : {false, true}) {
+    for (const ReplicaSlot& slot : group.slots) servers_[slot.disk]->crash();
+    for (const ReplicaSlot& slot : group.slots) {
+      SimulatedDisk& disk = *disks_[slot.disk];
+      disk.restore_snapshot(std::exchange(snapshots_[slot.disk], disk.take_snapshot()));
+      servers_[slot.disk]->restart();
+      simulator_.run_for(500ms);
+    }
+    simulator_.run_for(30s);
+    if (!is_return) expect_blank_disks(group);
+  }
+  expect_no_loss();
+}
+
+// The leader moves the replicas and shards of disks that stay down.
+TEST_P(SwapWithDeadNodeTest, FilesSurviveALongSwap) {
+  start_cluster(1, 6);
+  write_closed_files();
+  const PlacementGroup group = get_table().groups.at(GetParam());
+  nodes_.back().get_process().crash();
+  swap_disks(group);
+  simulator_.run_for(5min);
+  swap_disks(group);
+  expect_no_loss();
 }
 
 INSTANTIATE_TEST_SUITE_P(ReplicaSets, SwapWithDeadNodeTest, testing::Range<size_t>(0, 6));
@@ -505,7 +571,7 @@ TEST_P(SwapWithOneSurvivorTest, FilesSurviveAStartWithoutAMount) {
   nodes_.back().get_process().crash();
   swap_disks(swapped_disks);
   swap_disks(swapped_disks);
-  EXPECT_EQ(count_lost_files_after_repair(), 0);
+  expect_no_loss();
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, SwapWithOneSurvivorTest, testing::Range<size_t>(0, 6));
@@ -535,8 +601,7 @@ class CrashAfterRepairTest : public SwapWithFilesTest {
   }
 };
 
-TEST_F(CrashAfterRepairTest, AcknowledgementStartsTheRecoveryAndTheRebuilds) {
-  acknowledge_loss();
+TEST_F(CrashAfterRepairTest, RecoveryAndRebuildsStartWithoutAMount) {
   EXPECT_EQ(count_node_members(), 0);
   for (const DiskId disk : {1, 3, 5}) {
     servers_[disk]->crash();
@@ -548,40 +613,21 @@ TEST_F(CrashAfterRepairTest, AcknowledgementStartsTheRecoveryAndTheRebuilds) {
   EXPECT_EQ(count_lost_files_after_repair(), 0);
 }
 
-// An open bug: nothing stored tells the new leader that the loss has been repaired.
-TEST_F(CrashAfterRepairTest, RecoveryStartsWithoutAnAcknowledgement) {
-  const size_t node_count = count_node_members();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node_count, 0), "node_count");
-}
-
-// An open bug: the mount starts the recovery, which ends without the absent log.
-TEST_F(SwapWithFilesTest, FilesOfADeadNodeSurviveAMountDuringTheSwap) {
+TEST_F(SwapWithFilesTest, CheckNamesTheWaitingDisksAndChangesNothing) {
   start_cluster(1, 6);
   write_closed_files();
   const PlacementGroup group = get_region_table_group();
   nodes_.back().get_process().crash();
   swap_disks(group);
-  start_node();
-  stop_node();
+  const auto server = create_server(simulator_.get_driver());
+  const auto report = simulator_.run(fsck::check_file_system(simulator_.get_environment(), *server));
+  EXPECT_ERROR(EUCLEAN, report);
+  for (const ReplicaSlot& slot : group.slots)
+    EXPECT_THAT(report.status().ToString(), testing::HasSubstr(servers_[slot.disk]->get_host() + " (blank)"));
   swap_disks(group);
-  const size_t lost_count = count_lost_files_after_repair();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  expect_no_loss();
 }
 
-// An open bug: the acknowledgement starts the recovery, which ends without the absent log.
-TEST_F(SwapWithFilesTest, FilesOfADeadNodeSurviveAnAcknowledgementDuringTheSwap) {
-  start_cluster(1, 6);
-  write_closed_files();
-  const PlacementGroup group = get_region_table_group();
-  nodes_.back().get_process().crash();
-  swap_disks(group);
-  acknowledge_loss();
-  swap_disks(group);
-  const size_t lost_count = count_lost_files_after_repair();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
-}
-
-// An open bug: the compactor trims the shards that the original table refers to.
 TEST_F(SwapWithFilesTest, FilesSurviveACompactionDuringTheSwap) {
   simulator_.get_config().max_data_shards = 2;
   start_cluster(1, 12);
@@ -591,12 +637,10 @@ TEST_F(SwapWithFilesTest, FilesSurviveACompactionDuringTheSwap) {
   // The recovered regions become candidates for a wider stripe.
   simulator_.get_config().max_data_shards = 4;
   swap_disks(group);
-  start_node();
-  stop_node();
+  attempt_mount();
   simulator_.run_for(2min);
   swap_disks(group);
-  const size_t lost_count = count_lost_files_after_repair();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  expect_no_loss();
 }
 
 TEST_F(SwapWithFilesTest, FilesSurviveAStartWithAnOutdatedRegionTable) {
@@ -628,7 +672,6 @@ TEST_F(SwapWithFilesTest, ShardsSurviveAStartWithARegionTableThatLacksOnlyMoves)
   EXPECT_NONFATAL_FAILURE(run_repair(), "has a wrong checksum or identity");
 }
 
-// An open bug: only the salvage recovers records, and it skips the disks that are down.
 TEST_F(SwapWithFilesTest, RecordsAreRecoveredWhenTheDisksOfTheirShardsReturn) {
   start_cluster(1, 3);
   for (int count = 0; count < 3; ++count) add_disk(/*is_data_only=*/true);
@@ -646,8 +689,124 @@ TEST_F(SwapWithFilesTest, RecordsAreRecoveredWhenTheDisksOfTheirShardsReturn) {
   for (const DiskId disk : {4, 5}) servers_[disk]->restart();
   simulator_.run_for(30s);
   stop_node();
-  const size_t lost_count = count_lost_files_after_repair();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(count_lost_files_after_repair(), 0);
+}
+
+class DiskAdmissionTest : public SwapWithFilesTest {
+ protected:
+  void replace_with_blank_disk(DiskId disk) {
+    if (!servers_[disk]->is_crashed()) servers_[disk]->crash();
+    disks_[disk]->restore_snapshot({});
+    servers_[disk]->restart();
+  }
+
+  bool is_blank(DiskId disk) const { return disks_[disk]->take_snapshot().empty(); }
+
+  // Blanks the disks of a replica set beside a paused node, and returns once the repair has joined.
+  void interrupt_repair_beside_paused_node(const PlacementGroup& group) {
+    nodes_.back().get_process().pause();
+    for (SimulatedProcess* process : cluster_->managers) process->crash();
+    for (const size_t slot : {0, 1}) replace_with_blank_disk(group.slots[slot].disk);
+    simulator_.run_for(10s);
+    SimulatedProcess& process = simulator_.add_process("repair");
+    process.start([&process](Environment environment) -> Task<> {
+      const auto server = create_server(process);
+      std::ignore = co_await fsck::repair_file_system(environment, *server, [](const std::string&) {});
+    });
+    for (SimulatedProcess* manager : cluster_->managers) manager->restart();
+    ASSERT_TRUE(
+        simulator_.run_until([&] { return simulator_.get_counter_total("probe_metadata_loss") > 0; }, 1min));
+    process.crash();
+  }
+};
+
+TEST_F(DiskAdmissionTest, BlankDiskWaitsUntilTheOtherFailedGroupReturns) {
+  start_cluster(1, 6);
+  write_closed_files();
+  servers_[0]->crash();
+  replace_with_blank_disk(3);
+  simulator_.run_for(30s);
+  EXPECT_TRUE(is_blank(3));
+  servers_[0]->restart();
+  simulator_.run_for(30s);
+  EXPECT_FALSE(is_blank(3));
+  nodes_.back().shut_down();
+  expect_no_loss();
+}
+
+TEST_F(DiskAdmissionTest, DisksThatWereRebuiltElsewhereAreAdmittedTogether) {
+  start_cluster(1, 8);
+  write_closed_files();
+  nodes_.back().shut_down();
+  for (const DiskId disk : {0, 4}) {
+    servers_[disk]->crash();
+    simulator_.run_for(3min);
+  }
+  for (const DiskId disk : {0, 4}) replace_with_blank_disk(disk);
+  simulator_.run_for(30s);
+  EXPECT_FALSE(is_blank(0) || is_blank(4));
+  expect_no_loss();
+}
+
+TEST_F(DiskAdmissionTest, ReplacementWithoutFaultToleranceNeedsTheRepair) {
+  start_cluster(0, 2);
+  nodes_.back().shut_down();
+  replace_with_blank_disk(0);
+  simulator_.run_for(1min);
+  EXPECT_TRUE(is_blank(0));
+  run_repair();
+  start_node();
+  write_closed_files();
+  EXPECT_EQ(count_lost_files(), 0);
+}
+
+TEST_F(DiskAdmissionTest, RepairNeedsEveryDiskOrItsName) {
+  start_cluster(1, 6);
+  nodes_.back().shut_down();
+  servers_[0]->crash();
+  replace_with_blank_disk(3);
+  EXPECT_ERROR(EHOSTDOWN, try_repair());
+  EXPECT_ERROR(EINVAL, try_repair({"unknown"}));
+  EXPECT_TRUE(is_blank(3));
+  EXPECT_OK(try_repair({servers_[0]->get_host()}));
+  EXPECT_FALSE(is_blank(3));
+  expect_files();
+}
+
+TEST_F(DiskAdmissionTest, RepairAdmitsNothingIfASetNeedsTheAbsentDisk) {
+  start_cluster(1, 3);
+  nodes_.back().shut_down();
+  servers_[0]->crash();
+  replace_with_blank_disk(1);
+  const auto report = try_repair({servers_[0]->get_host()});
+  EXPECT_ERROR(EHOSTDOWN, report);
+  EXPECT_THAT(report.status().ToString(), testing::HasSubstr("on a zeroed disk"));
+  EXPECT_TRUE(is_blank(1));
+}
+
+TEST_F(DiskAdmissionTest, RepairExpelsTheMountedNodes) {
+  start_cluster(1, 6);
+  simulator_.run_for(1s);
+  const Incarnation incarnation = nodes_.back().get_incarnation();
+  // The leader keeps its role, because these disks have no replica of the record.
+  const DiskId first_disk = get_record_group().slots.front().disk + 3;
+  for (const DiskId disk : {first_disk % 6, (first_disk + 1) % 6}) replace_with_blank_disk(disk);
+  run_repair();
+  simulator_.run_for(30s);
+  EXPECT_GT(nodes_.back().get_node().get_incarnation(), incarnation);
+  expect_files();
+}
+
+TEST_F(DiskAdmissionTest, LeaderExpelsANodeThatWasPausedDuringTheMergeOfItsRecord) {
+  start_cluster(1, 3);
+  const Incarnation incarnation = nodes_.back().get_incarnation();
+  interrupt_repair_beside_paused_node(PlacementGroup(get_record_group()));
+  nodes_.back().get_process().resume();
+  simulator_.run_for(1min);
+  EXPECT_GT(nodes_.back().get_node().get_incarnation(), incarnation);
+  write_closed_files();
+  nodes_.back().get_process().crash();
+  EXPECT_EQ(count_lost_files(), 0);
 }
 
 // One disk is wiped while its intact neighbor is down for so long that the replicas of that one move.
@@ -678,10 +837,11 @@ TEST_F(EvacuationTest, WaitsForASourceThatMayHaveTheOnlyCopy) {
   EXPECT_EQ(simulator_.get_counter_total("probe_metadata_loss"), 0);
 }
 
-TEST_F(EvacuationTest, ZeroedSourceEndsTheWaitWithAReport) {
+TEST_F(EvacuationTest, RepairWithAZeroedSourceEndsTheWaitWithAReport) {
   disks_[source_]->wipe();
   servers_[source_]->restart();
   simulator_.run_for(30s);
+  run_repair();
   expect_files();
   EXPECT_GT(simulator_.get_counter_total("probe_metadata_loss"), 0);
 }
@@ -823,11 +983,7 @@ class RecordLossTest : public PlacementGroupTest {
 
   void expect_repair_succeeds() {
     nodes_.back().shut_down();
-    const auto server = create_server(simulator_.get_driver());
-    const Result<fsck::FsckReport> report = simulator_.run(
-        fsck::repair_file_system(simulator_.get_environment(), *server, [](const std::string&) {}));
-    ASSERT_OK(report);
-    EXPECT_THAT(report->problems, testing::IsEmpty());
+    run_repair();
     start_node();
   }
 
@@ -848,11 +1004,10 @@ class RecordLossTest : public PlacementGroupTest {
     for (DiskId disk = 0; disk < servers_.size(); ++disk) {
       if (table.entries[disk].has_address() && !disks.contains(disk)) servers_[disk]->restart();
     }
-    ASSERT_TRUE(simulator_.run_until(
-        [&] { return simulator_.get_counter_total("probe_cluster_record_restored") > 0; }, 5min));
+    run_repair();
+    ASSERT_GT(simulator_.get_counter_total("probe_cluster_record_restored"), 0);
     start_node();
     EXPECT_EQ(get_table().entries, table.entries);
-    expect_repair_succeeds();
     std::erase_if(inodes_, [&](InodeId inode) {
       const auto replica_set = block::get_replica_set(block::KeySpace::kObject, inode, table.groups.size());
       return std::ranges::all_of(table.groups[replica_set].slots,

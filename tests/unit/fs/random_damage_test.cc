@@ -197,7 +197,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     std::optional<Result<fsck::FsckReport>> report;
     const fsck::RepairLog log = [&](const std::string& line) {
       process.get_environment().logger.info("{}", line);
-      may_be_outdated_ |= line.starts_with("Merging") || line.starts_with("Accepting that");
+      may_be_outdated_ |= line.starts_with("Accepting that");
     };
     process.start([&](Environment environment) -> Task<> {
       const auto server = create_server(process);
@@ -206,6 +206,9 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     });
     simulator_.run_until([&] { return report.has_value(); }, time_limit);
     process.crash();
+    // A merge without any complete replica keeps the older values of corrupt ones.
+    may_be_outdated_ |=
+        kind_ == DamageKind::kCorruptDisks && simulator_.get_counter_total("probe_total_metadata_loss") > 0;
     return report;
   }
 
@@ -347,7 +350,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
 
   Simulator simulator_{GetParam()};
   const DamageKind kind_ = static_cast<DamageKind>(GetParam() % 5);
-  // The nodes stay mounted. They could not leave while a replica set waits for the repair.
+  // The nodes stay mounted. After a wipe, the repair expels them.
   const bool keeps_nodes_ =
       GetParam() % 3 == 0 && kind_ != DamageKind::kLogs && kind_ != DamageKind::kCorruptDisks;
   std::optional<SimulatedCluster> cluster_;
@@ -368,13 +371,18 @@ TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
   inject_damage();
   simulator_.run_for(1min);
   if (editor_) editor_->shut_down();
+  const bool repairs_beside_nodes = keeps_nodes_ && kind_ == DamageKind::kWipedDisks;
+  if (repairs_beside_nodes) {
+    expect_clean_fsck(true);
+    simulator_.run_for(1min);
+  }
   if (keeps_nodes_) {
     rewrite_first_bytes(nodes_.back());
     check_files(nodes_.back());
     unmount_nodes();
   }
 
-  // Only a replica set without a complete replica keeps the cluster from mounting.
+  // Only a loss of disks or replicas keeps the cluster from mounting.
   const Result<fsck::FsckReport> first_report = run_fsck(false).value();
   if (first_report.ok()) {
     TestNode& node = mount_node();
@@ -384,7 +392,9 @@ TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
     unmount_nodes();
   } else {
     EXPECT_ERROR(EUCLEAN, first_report);
-    ASSERT_EQ(kind_, DamageKind::kCorruptDisks);
+    ASSERT_TRUE(kind_ == DamageKind::kCorruptDisks ||
+                (kind_ == DamageKind::kWipedDisks && !repairs_beside_nodes));
+    if (simulator_.get_random_bool(0.5)) run_fsck(true, simulator_.get_random_duration(0s, 20s));
   }
 
   if (simulator_.get_random_bool(0.5)) run_fsck(true, simulator_.get_random_duration(0ms, 300ms));

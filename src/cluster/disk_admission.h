@@ -1,0 +1,43 @@
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "cluster/disk_survey.h"
+#include "proto/cluster.pb.h"
+#include "rpc/rpc_server.h"
+
+// A disk that lacks the cluster's current contents counts as down until it is admitted. So disks that were
+// swapped by mistake cause an outage, which ends when the original ones return (docs/internals/damage.md).
+namespace gyrefs::cluster {
+
+// The block server's side. Returns once the leader or `gyrefs fsck --repair` has admitted the disk, and fails
+// if the disk table does not list the block server. Meanwhile the process answers only status requests and
+// the repair, so the caller opens the disk afterwards. `config_index` is in Config::block_servers.
+Task<Status> wait_for_admission(Environment environment, rpc::RpcServer& server, size_t config_index,
+                                proto::DiskWait::Cause cause);
+
+// The leader's side.
+class DiskAdmissionControl {
+ public:
+  explicit DiskAdmissionControl(const Environment& environment)
+      : environment_(environment), rpc_(environment, kNoIncarnation) {}
+
+  // `is_unused` returns true if a disk is known to hold no shard. It may be empty.
+  void set_unused_disk_predicate(DiskSurvey::DiskPredicate is_unused) { is_unused_ = std::move(is_unused); }
+  // Admits the disk if at most fault_tolerance failure groups have failed, including its own.
+  Task<Result<proto::RequestDiskAdmissionReply>> handle_request(ClusterView view,
+                                                                proto::RequestDiskAdmissionRequest request);
+
+ private:
+  bool has_contents(const DiskTable& table, DiskId disk) const;
+  // `survey` has the block servers' own reports, which show a failure earlier than `view`. It may be nullptr.
+  std::set<std::string> find_blocking_groups(const ClusterView& view, DiskId applicant,
+                                             const DiskSurvey* survey) const;
+
+  Environment environment_;
+  rpc::RpcClient rpc_;
+  DiskSurvey::DiskPredicate is_unused_;
+  // The failed groups in the last logged refusal of each disk.
+  std::map<DiskId, std::set<std::string>> logged_refusals_;
+};
+
+}  // namespace gyrefs::cluster
