@@ -115,6 +115,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.process }} reports that metadata may be lost. Run gyrefs status."
+      - alert: GyreFSDiskAwaitsAdmission
+        expr: gyrefs_disk_awaits_admission == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.process }} is not admitted. Run gyrefs status."
       - alert: GyreFSNeedsRepair
         expr: gyrefs_needs_repair == 1 or gyrefs_metadata_needs_salvage == 1
         labels: {severity: critical}
