@@ -48,6 +48,9 @@ The daemon could map the queue itself, through a copy of the ring's descriptor. 
 A request that equals the continuation of a short read is refused, and used up the record of that read unless the queue showed further waiting entries. With replaced entries the true continuation was then served, and returned earlier bytes beyond the end.
 Now the record stays if no entry explains the request. It expires 5 s after the last such request, or after 33 of them.
 
+On Linux 6.12 in QEMU, `d6fd493` returns `firstfirst` from the file `first` in `test_overlapping_reads_without_entries_end_at_the_end_of_the_file`, and the new code passes.
+Our first test replaced linked entries, and never showed wrong bytes on the old code, presumably because each continuation preceded the next entry. So the test submits the entries together, and hides their queue beside a readable one.
+
 We considered refusing every read whose entry is missing, which needs no record. That would refuse all `O_DIRECT` reads on the kernels that hide the queue.
 Keeping the record on those kernels too would refuse a program that reads a file twice. So `ContinuationTracker` stays.
 

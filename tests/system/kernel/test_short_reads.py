@@ -7,9 +7,9 @@ import subprocess
 import sys
 
 import pytest
-from fuse_io_uring_support import check_reads_of_a_growing_file, make_read, run_replaced_entries
+from fuse_io_uring_support import check_reads_of_a_growing_file, make_read, run_with_unreadable_queue
 from harness import KIB, make_command, open_descriptor, run_concurrently
-from system_calls import IORING_OP_READV, get_address, make_vector, submit_io_uring, submit_ring_entry
+from system_calls import IORING_OP_READV, Ring, get_address, make_vector, submit_io_uring, submit_ring_entry
 
 REQUEST_SIZE = 128 * KIB
 # Executes argv[1:] under a seccomp filter with which io_uring_setup fails with ENOSYS.
@@ -51,13 +51,16 @@ def test_read_at_the_previous_end_of_a_rewritten_file_succeeds(cluster, sizes):
 
 @pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["buffered", "direct"])
 @pytest.mark.parametrize("sizes", [(100, 95, 95), (2 * REQUEST_SIZE,) * 3], ids=["small", "large"])
-def test_overlapping_reads_with_replaced_entries_end_at_the_end_of_the_file(cluster, sizes, open_flags):
+def test_overlapping_reads_without_entries_end_at_the_end_of_the_file(cluster, sizes, open_flags):
     """With the offset defect, the later entries equal the continuation of the first, and may be refused."""
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"first")
     buffers = [ctypes.create_string_buffer(size) for size in sizes]
-    with open_descriptor(path, os.O_RDONLY | open_flags) as descriptor:
-        results = run_replaced_entries(*(make_read(descriptor, buffer) for buffer in buffers))
+    # The daemon finds only the empty queue, as if the entries had been replaced.
+    with open_descriptor(path, os.O_RDONLY | open_flags) as descriptor, Ring():
+        # A repeated read at the file position would be taken for one with the offset -1.
+        os.lseek(descriptor, 1, os.SEEK_SET)
+        results = run_with_unreadable_queue(*(make_read(descriptor, buffer) for buffer in buffers))
     expected_outcomes = {(5, b"first")}
     if cluster.has_ring_offset_defect(open_flags):
         expected_outcomes.add((-errno.EINTR, b""))

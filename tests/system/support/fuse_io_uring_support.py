@@ -21,36 +21,25 @@ def make_write(descriptor, buffer, offset=0, flags=0, entry_flags=0):
                            entry_flags)
 
 
-def run_deferred_entries(ring, entries, prepare_start):
-    """Submits `entries`, lets them start after `prepare_start` has returned, and returns their results."""
-    buffer = ctypes.create_string_buffer(1)
-    pipes = [os.pipe() for _ in entries]
-    for entry, (reader, _) in zip(entries, pipes):
-        ring.submit_entries(make_read(reader, buffer, 0, IOSQE_IO_HARDLINK), entry)
-    prepare_start()
-    for _, writer in pipes:
-        os.close(writer)
-    results = ring.wait_for_results()
-    for reader, _ in pipes:
-        os.close(reader)
-    return results[1:2 * len(entries):2]
-
-
-def run_replaced_entries(*entries):
-    """Returns the results of `entries`, which start after other entries have replaced them in the queue."""
-    with Ring(8) as ring:
-        return run_deferred_entries(ring, entries,
-                                    lambda: ring.submit_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 8))
-
-
 def run_after_reuse_of_slot(entry):
-    return run_replaced_entries(entry)[0]
+    """Returns the result of `entry`, which starts after other entries have replaced it in the queue."""
+    reader, writer = os.pipe()
+    buffer = ctypes.create_string_buffer(1)
+    with Ring(2) as ring:
+        ring.submit_entries(make_read(reader, buffer, 0, IOSQE_IO_HARDLINK), entry)
+        ring.submit_entries(*[make_ring_entry(IORING_OP_NOP, -1, 0)] * 2)
+        os.close(writer)
+        results = ring.wait_for_results()
+    os.close(reader)
+    return results[1]
 
 
 def run_with_unreadable_queue(*entries):
     """Returns the results of `entries`. As on older kernels, process_vm_readv cannot read their queue."""
     with Ring() as ring:
-        return run_deferred_entries(ring, entries, ring.protect_entries)
+        ring.queue_entries(*entries)
+        ring.protect_entries()
+        return ring.run_entries()
 
 
 def check_reads_of_a_growing_file(cluster):

@@ -101,11 +101,14 @@ class Ring(contextlib.AbstractContextManager):
         entries = ctypes.c_void_p.from_buffer(self.ring, 7 * ctypes.sizeof(ctypes.c_void_p))
         raise_if_failed(LIBC.mprotect(entries, ctypes.c_size_t(1), 0))
 
-    def submit_entries(self, *entries):
+    def queue_entries(self, *entries):
         for entry in entries:
             ctypes.memmove(self.library.io_uring_get_sqe(self.ring),
                            entry + struct.pack("Q24x", self.submitted_count), 64)
             self.submitted_count += 1
+
+    def submit_entries(self, *entries):
+        self.queue_entries(*entries)
         assert self.library.io_uring_submit(self.ring) >= 0
 
     def wait_for_results(self):
