@@ -55,6 +55,7 @@ def configured_container(tmp_path_factory):
     finally:
         container.shut_down()
     yield container
+    subprocess.run(["chattr", "-i", root / "forecast", root / "service"])
     shutil.rmtree(root)
 
 

@@ -8,7 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import Cluster, list_mount_points, make_command, run_gyrefs, wait_until
+from harness import Cluster, clear_immutable_flags, list_mount_points, make_command, run_gyrefs, wait_until
 
 PORT = 7000
 # The leader delays a node that keeps failing by up to 80 s after its expulsion.
@@ -214,5 +214,6 @@ class NamespaceCluster(Cluster):
             self._stop_processes(role)
         for mount in list_mount_points(self.directory):
             subprocess.run(["umount", "--lazy", mount], check=True)
+        clear_immutable_flags(self.directory)
         while self._namespaces:
             subprocess.run(["ip", "netns", "delete", self._namespaces.pop()], check=True)
