@@ -20,7 +20,7 @@ nodes missed the extension of a dead writer, and a split call of a killed daemon
 
 ## Why it is not a revert
 
-Three later fixes had come to depend on the confirmations.
+Three other fixes depended on the confirmations.
 
 **The report of a late append.** The metanode learned from the confirmation that a call was late. A lease now ends when its call becomes late, so a late append is still confirmed. As a side effect, a lease ends at
 least 27.5 s before its call's timeout, where the first design had a margin of 1/16. The clock rates now matter only for a failure before the deadline, such as an expulsion.
@@ -35,7 +35,7 @@ does not help here: the first report concerns a write that was admitted long bef
 | The reporter of a stall tells the metanode | The usual cause of the stall is that it cannot reach the metanode. |
 | **A request that makes the next query ask all writers** | Chosen. It needs no generation and no loop. A late writer sends it, and so does a watcher before its fetch. A new metanode asks all writers anyway. |
 
-My first version let a recall wait until the node had no blocked change at all, as before. With an `operation_timeout` under 9 s every write blocks recalls for a round trip, so overlapping writes could starve a `stat`. I found that by reading.
+My first version let a recall wait until the node had no blocked change at all, as before. With an `operation_timeout` under 9 s every write blocks recalls for a round trip, so overlapping writes could starve a `stat`. I found that by reading, and two tests with real writes did not reproduce it, probably because the writer regained its delegation first.
 A recall now waits only for the blocks that exist when it arrives. A later block sends its own request.
 
 The recall interval was two base periods, and is now a constant of 8 s. With the old rule, a lease above 18 s would have made every write urgent.
@@ -68,6 +68,8 @@ The leases affect only the first two rows, and the recall only the third. Separa
 `simulate --timeouts` sets `operation_timeout` to an hour, so every call with a timeout is late, and would never have had a lease. `--operation-timeout 1` makes only the last 0.5 s late.
 
 Two tests of a lease's end passed at first without a lease: the fixture's first append had been redirected, so the sender had no clock sample. They now assert that a lease was granted. Each of the eight new or restored guards fails its test when it is disabled.
+
+`spec/writer_recall.pml` models the order of the block, the request and the second check.
 
 ## One entry point
 

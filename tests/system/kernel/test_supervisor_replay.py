@@ -58,6 +58,13 @@ def assert_write_fails(writer, supervisor):
     assert os.waitpid(supervisor, 0)[1] == 0
 
 
+def assert_size_is_final(cluster):
+    path = cluster.mounts[1] / "file"
+    size = path.stat().st_size
+    cluster.start("node-0")
+    assert len(path.read_bytes()) == size
+
+
 @pytest.mark.sanitizer
 def test_write_fails_only_after_the_replay(make_cluster):
     cluster, writer, supervisor = kill_daemon_during_write(make_cluster)
@@ -71,10 +78,7 @@ def test_write_fails_only_after_the_replay(make_cluster):
     finally:
         cluster.resume(*cluster.pids)
     assert_write_fails(writer, supervisor)
-    path = cluster.mounts[1] / "file"
-    size = path.stat().st_size
-    cluster.start("node-0")
-    assert len(path.read_bytes()) == size
+    assert_size_is_final(cluster)
 
 
 @pytest.mark.sanitizer
@@ -87,10 +91,7 @@ def test_stopped_daemon_leaves_its_write_to_the_supervisor(make_cluster):
     finally:
         cluster.resume(*cluster.pids)
     assert_write_fails(writer, supervisor)
-    path = cluster.mounts[1] / "file"
-    size = path.stat().st_size
-    cluster.start("node-0")
-    assert len(path.read_bytes()) == size
+    assert_size_is_final(cluster)
 
 
 def test_call_without_a_change_fails_before_the_write(make_cluster):

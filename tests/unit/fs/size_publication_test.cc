@@ -401,18 +401,18 @@ TEST_F(SizePublicationTest, StatWaitsForAnUrgentWriteThatHasTimedOutInTheLog) {
   EXPECT_EQ(wait_for_result(stat).value().size, 200);
 }
 
-TEST_F(SizePublicationTest, OverlappingUrgentWritesDoNotStarveAStat) {
+// Overlapping urgent writes would otherwise starve a stat.
+TEST_F(SizePublicationTest, RecallWaitsOnlyForTheBlocksThatPrecedeIt) {
   start_writers();
-  get_attributes(watcher_);
-  simulator_.get_config().operation_timeout = kUnreportedWriteTimeout / 2;
-  start_write(first_writer_, 1);
+  const InodeReference inode = first_writer_.get_instance().get_inodes().get(inode_);
+  std::optional<SizeNotifier::RecallBlock> earlier_block(inode);
   const auto stat = start_stat(watcher_);
-  for (int count = 0; count < 2000 && !stat->has_value(); ++count) {
-    start_write(first_writer_, 1);
-    simulator_.run_for(20us);
-  }
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(stat->has_value());
+  const SizeNotifier::RecallBlock later_block(inode);
+  earlier_block.reset();
+  simulator_.run_for(100ms);
   EXPECT_TRUE(stat->has_value());
-  simulator_.run_for(1s);
 }
 
 TEST_F(SizePublicationTest, StatWaitsForAWriteThatHasStalledInTheLog) {
