@@ -233,11 +233,11 @@ def test_getcwd_fails_only_after_an_invalidation_that_detaches_mounts(tmp_path):
 
 
 def test_node_without_the_filter_warns_and_leaves_leases_enabled(cluster, tmp_path):
-    """Root of a user namespace can mount FUSE, but has no access to BPF."""
+    """The mount namespace of the node hides the kernel's type information, which the filter needs."""
     setting = tmp_path / "leases-enable"
     setting.write_text("1")
-    script = 'mount --bind "$0" /proc/sys/fs/leases-enable && exec "$@"'
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, setting,
+    script = 'mount --bind "$0" /proc/sys/fs/leases-enable && mount -t tmpfs tmpfs /sys/kernel && exec "$@"'
+    command = ["unshare", "--mount", "sh", "-c", script, setting,
                *make_command("mount", cluster.config_path, tmp_path)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
         log = "".join(takewhile(lambda line: "Mounted at" not in line, node.stderr))
