@@ -39,6 +39,14 @@ A POSIX owner is no longer tied to an incarnation: a process would otherwise con
   A `statfs` that fails with ENOTCONN would tell a live mount from a dead one, but blocks on a paused one and cannot tell two dead ones apart. The inode number of `/sys/class/bdi/MAJOR:MINOR` differs for each superblock, and its read never blocks.
 - *A refused request waits for a new search.* With a periodic search alone, the command after a holder's exit got EIO for up to one period, because a dead mount reports no close.
 
+## Measurements
+
+Three runs of 180 to 240 s had three nodes, each with a SQLite writer and a `flock COMMAND` counter, under 109 random pauses, expulsions and kills. All 1,769 commits and 2,242 increments were intact.
+SQLite reported `database disk image is malformed` 12 times, which looked like a read without the lock. In the two runs that counted failed reads, all 9 reports followed an EIO, which SQLite maps to that message.
+The default lock workload of the simulator is so contended that no reclaim succeeded in 700 seeds, so `--idle-locks` was added: 8 reclaims in 200 seeds, and it detects a missing revocation within 44.
+
+The commits are `78810eb3` (protocol) and `e38c06db` (mount).
+
 ## Left
 
 A lapse of the lease still fails the writable descriptors, so a writer keeps its lock but must reopen its file. To let a node resume, the server can hold the locks longer

@@ -16,6 +16,7 @@ add_test(NAME simulation_is_deterministic COMMAND simulate --seed 1000 --seeds 2
 add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 add_test(NAME simulation_of_700_nodes_with_full_metadata COMMAND simulate --fill-nodes 700)
 add_test(NAME simulation_with_disk_changes COMMAND simulate --seed 7000 --seeds 40 --change-disks)
+add_test(NAME simulation_with_idle_locks COMMAND simulate --seed 7500 --seeds 100 --idle-locks --delays)
 add_test(NAME simulation_with_wide_stripes COMMAND simulate --seed 8000 --seeds 24 --wide-stripes)
 add_test(NAME simulation_with_full_disks_and_a_slow_disk
          COMMAND simulate --seed 9000 --seeds 12 --fill-metadata --lasting-slow-disk)

@@ -11,12 +11,15 @@ constexpr int kMaxReclaimAttemptCount = 4;
 
 class LockWorkload final : public Workload {
  public:
-  Task<> set_up(Client& client) override { inode_ = co_await create_in_root(client, "locked", S_IFREG); }
+  LockWorkload(std::string name, uint64_t offset_count, Duration hold_unit)
+      : name_(std::move(name)), offset_count_(offset_count), hold_unit_(hold_unit) {}
+
+  Task<> set_up(Client& client) override { inode_ = co_await create_in_root(client, name_, S_IFREG); }
 
   Task<> run_operation(Client& client) override {
     fs::FileHandle& file = client.files[inode_];
     if (!co_await client.ensure_open(inode_, file)) co_return;
-    const uint64_t begin = client.get_random_below(6);
+    const uint64_t begin = client.get_random_below(offset_count_);
     token::FileLock lock{
         .family = token::LockFamily::kFcntl,
         .owner = ++owner_count_,
@@ -62,7 +65,7 @@ class LockWorkload final : public Workload {
             fmt::format("a lock conflicts with one of incarnation {}", grant.incarnation));
     }
     grants_[lock.owner] = {lock, incarnation};
-    co_await client.runtime.sleep_for(1ms * client.get_random_below(100));
+    co_await client.runtime.sleep_for(hold_unit_ * client.get_random_below(100));
     grants_.at(lock.owner).incarnation = kNoIncarnation;
   }
 
@@ -91,6 +94,9 @@ class LockWorkload final : public Workload {
     return newest_view_.get_state(incarnation) == cluster::MemberState::kActive;
   }
 
+  const std::string name_;
+  const uint64_t offset_count_;
+  const Duration hold_unit_;
   InodeId inode_ = 0;
   Event unset_cancellation_;
   uint64_t owner_count_ = 0;
@@ -101,6 +107,8 @@ class LockWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_lock_workload() { return std::make_unique<LockWorkload>(); }
+std::unique_ptr<Workload> make_lock_workload(std::string name, uint64_t offset_count, Duration hold_unit) {
+  return std::make_unique<LockWorkload>(std::move(name), offset_count, hold_unit);
+}
 
 }  // namespace gyrefs

@@ -32,7 +32,8 @@ class Scenario {
     if (simulator_.get_random_bool(0.6)) workloads_.push_back(make_namespace_workload());
     if (fills_disks_ || simulator_.get_random_bool(0.5))
       workloads_.push_back(make_temporary_file_workload(fills_disks_));
-    if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload());
+    if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload("locked", 6, 1ms));
+    if (options_.has_idle_lock_holders) workloads_.push_back(make_lock_workload("idle-locks", 32, 50ms));
     for (int count = 0; options_.fills_metadata && count < 2; ++count)
       workloads_.push_back(make_metadata_workload(fmt::format("metadata-{}", count)));
   }

@@ -22,6 +22,7 @@ struct ScenarioOptions {
   bool changes_disks = false;
   // The only fault of every seed is a slow disk that does not recover.
   bool has_lasting_slow_disk = false;
+  bool has_idle_lock_holders = false;
   // Selects clusters with several stripe classes, and adds writes that are large enough for each.
   bool has_wide_stripes = false;
   size_t forecast_node_count = 0;

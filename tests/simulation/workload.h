@@ -128,7 +128,8 @@ std::unique_ptr<Workload> make_namespace_workload();
 std::unique_ptr<Workload> make_temporary_file_workload(bool fills_disks);
 // Small writes with gaps and large extended attributes, which fill a small metadata area.
 std::unique_ptr<Workload> make_metadata_workload(std::string name);
-// Byte-range locks, checked for mutual exclusion, also across their reclaim after an expulsion.
-std::unique_ptr<Workload> make_lock_workload();
+// Byte-range locks, checked for mutual exclusion, also across their reclaim after an expulsion. Each starts
+// below `offset_count`, and is held for less than 100 times `hold_unit`.
+std::unique_ptr<Workload> make_lock_workload(std::string name, uint64_t offset_count, Duration hold_unit);
 
 }  // namespace gyrefs
