@@ -66,6 +66,8 @@ The leases affect only the first two rows, and the recall only the third. Separa
 ## Tests
 
 `simulate --timeouts` sets `operation_timeout` to an hour, so every call with a timeout is late, and would never have had a lease. `--operation-timeout 1` makes only the last 0.5 s late.
+In that mode, 150 seeds and 500 more with `--delays` had no violation. Without the lease check, 3 of the first 5 seeds fail. Without the periodic recall or the recall request, none of 150 does, so only directed tests cover those two.
+The four seeds of known stalls now pass. That is the changed timing, and no fix.
 
 Two tests of a lease's end passed at first without a lease: the fixture's first append had been redirected, so the sender had no clock sample. They now assert that a lease was granted. Each of the eight new or restored guards fails its test when it is disabled.
 
