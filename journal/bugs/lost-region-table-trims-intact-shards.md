@@ -57,3 +57,5 @@ Both were reproduced in the simulator, and pass without their trigger.
   the repair reconciles the disks. Test: `RecordsAreRecoveredWhenTheDisksOfTheirShardsReturn`.
 
 The loss of a dead node's changes is in [the first journal file](swapped-disks-trim-all-data.md#open).
+
+`61b0a29e` closed both: a blank disk [counts as down](../disk-admission.md), and the salvage waits for the disks unless a repair gives them up.

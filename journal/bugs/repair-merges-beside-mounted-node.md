@@ -26,3 +26,5 @@ We reproduced that with a pause in 8 of 8 runs: files that the node wrote after 
 The expected failure is `test_files_of_a_node_that_was_paused_during_a_merge_survive_its_crash`.
 
 Test: `test_repair_without_a_leader_merges_no_replicas_while_a_node_is_mounted`, which fails without the fix.
+
+`61b0a29e` replaced the observation of renewals: the repair, or the leader that restores the record, now [expels the nodes](../disk-admission.md).

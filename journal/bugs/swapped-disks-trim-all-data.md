@@ -119,3 +119,7 @@ Open. The same test started all disks zeroed, and acknowledged the loss without 
 No fix was tried. That wait protects the shards during a mistaken swap, so the message may be the part to correct.
 
 Test: `test_scrub_runs_after_the_acknowledgement_of_a_lost_region_table`, an expected failure.
+
+## The admission of disks replaces these waits
+
+`61b0a29e` deleted the waits above and `acknowledge-metadata-loss`. A blank disk now [counts as down](../disk-admission.md), which closes the cases of this entry that use zeroed disks.

@@ -24,6 +24,9 @@ std::string describe_progress(const std::string& name, const manager::DiskProgre
       return fmt::format("Waiting for the lease of the previous {} to end", name);
     case manager::DiskProgress::Step::kWaitingForServer:
       return fmt::format("Waiting for {}; start its block server now", name);
+    case manager::DiskProgress::Step::kWaitingForAdmission:
+      return fmt::format("Waiting for the admission of {}; if that lasts, gyrefs status names the cause",
+                         name);
     case manager::DiskProgress::Step::kCatchingUp:
       return fmt::format("Copying metadata to {}", name);
     default:

@@ -1,7 +1,6 @@
 #include "manager/disk_operations.h"
 
 #include "base/timeouts.h"
-#include "block/disk_peer.h"
 #include "cluster/cluster_admin.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_call.h"
@@ -123,7 +122,11 @@ Task<Status> DiskOperations::wait_until_rebuilt(std::string name) {
     const std::optional<DiskId> disk = view_.disk_table.find_disk(name);
     if (!disk) co_return make_error(ECANCELED, fmt::format("{} has been removed meanwhile", name));
     const auto state = co_await rpc_.call<proto::BlockServerStatusReply>(
-        block::get_disk_peer(environment_, *disk), proto::BlockServerStatusRequest());
+        rpc::Peer{view_.disk_table.entries[*disk].address}, proto::BlockServerStatusRequest());
+    if (state.ok() && state->has_wait()) {
+      report_progress_({Step::kWaitingForAdmission});
+      continue;
+    }
     if (!state.ok() || !view_.disks[*disk].is_up() || view_.disks[*disk].boot_id != state->boot_id()) {
       report_progress_({Step::kWaitingForServer});
       continue;

@@ -11,7 +11,14 @@
 namespace gyrefs::manager {
 
 struct DiskProgress {
-  enum class Step : uint8_t { kChangingAddress, kWaitingForServer, kCatchingUp, kRebuilding, kDraining };
+  enum class Step : uint8_t {
+    kChangingAddress,
+    kWaitingForServer,
+    kWaitingForAdmission,
+    kCatchingUp,
+    kRebuilding,
+    kDraining
+  };
 
   Step step;
   // For kRebuilding and kDraining: raw bytes of the disk.

@@ -137,7 +137,7 @@ def test_replacement_counts_as_failed_until_it_has_caught_up(make_cluster):
     cluster.kill(stopped, replaced)
     cluster.get_disk_path(replaced).unlink()
     cluster.start(replaced)
-    expected_states = {stopped: "down", replaced: "catching_up"}
+    expected_states = {stopped: "down", replaced: "blank"}
     wait_until(lambda: expected_states.items() <= get_disk_states(cluster.config_path).items())
     assert get_status_report(cluster.config_path)["failed_group_count"] == 2
     cluster.start(stopped)

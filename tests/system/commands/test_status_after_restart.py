@@ -20,7 +20,6 @@ def test_zeroed_disk_is_not_healthy_before_the_leader_knows_of_it(make_cluster):
     def check_health_until_disk_is_down():
         status = get_status()
         assert status["health"] != "healthy"
-        assert status["disks"][0]["state"] == "blank"
         return "block server block-server-0 is down" in cluster.read_logs()["manager-0"]
 
     wait_until(lambda: get_status()["health"] == "healthy")

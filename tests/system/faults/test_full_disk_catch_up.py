@@ -19,9 +19,9 @@ def test_cluster_starts_with_an_outdated_disk_that_is_full_of_live_data(make_clu
 def test_repair_exits_beside_an_outdated_disk_that_is_full_of_live_data(make_cluster):
     cluster = start_with_outdated_full_disk(make_cluster)
     cluster.terminate("node-0")
+    command = make_command("fsck", cluster.config_path, "--repair", "--without", "block-server-2")
     try:
-        result = subprocess.run(make_command("fsck", cluster.config_path, "--repair"), capture_output=True,
-                                text=True, timeout=30)
+        result = subprocess.run(command, capture_output=True, text=True, timeout=30)
     finally:
         cluster.start("block-server-2")
     assert result.returncode == 1 and "start block-server-2" in result.stderr, result.stderr

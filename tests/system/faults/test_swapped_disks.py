@@ -8,6 +8,7 @@ import pytest
 from damage_support import get_report, stop_without_logs
 from disk_management_support import append_server
 from harness import Cluster, get_error_message, make_command, run_gyrefs, wait_until
+from repair_waits_support import capture_output
 
 SERVER_NAMES = [f"block-server-{index}" for index in range(6)]
 REGION_TABLE_NAMES = [SERVER_NAMES[index] for index in (4, 5, 0)]
@@ -149,6 +150,8 @@ def test_zeroed_disk_is_admitted_once_the_other_failed_group_returns(cluster, ex
     cluster.start(zeroed_name)
     wait_until(lambda: f"the disk of {zeroed_name} waits for admission" in cluster.read_logs()["manager-0"])
     assert_names_waiting_disks(" ".join(get_report(cluster)["problems"]), [zeroed_name])
+    output = capture_output("disk", "replace", cluster.config_path, zeroed_name, timeout=5)
+    assert f"Waiting for the admission of {zeroed_name}" in output
     cluster.start(stopped_name)
     assert_files_are_intact(cluster, expected_files)
 
