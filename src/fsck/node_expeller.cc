@@ -42,7 +42,9 @@ Task<bool> NodeExpeller::expel_nodes(const cluster::DiskSurvey& survey, const Re
       log(fmt::format("Expelling node {}", status->view.describe_member(incarnation)));
     expulsions.push_back(cluster::expel_member(environment_, rpc_, incarnation, timeout));
   }
-  co_return (co_await collect_all(environment_.runtime, std::move(expulsions))).empty();
+  const bool has_no_node = expulsions.empty();
+  co_await collect_all(environment_.runtime, std::move(expulsions));
+  co_return has_no_node;
 }
 
 }  // namespace gyrefs::fsck

@@ -150,7 +150,7 @@ Task<Status> watch_replica_sets(Environment environment, const RepairOptions* re
     if (!survey.has_too_many_waiting_disks(config)) admission = admission_filter.filter_status(admission);
     const bool has_loss = !admission.ok() || survey.needs_salvage();
     if (repair == nullptr) {
-      CO_RETURN_IF_ERROR(admission);
+      if (!admission.ok()) co_return admission;
       if (has_loss) co_return make_error(EUCLEAN, kDamagedMetadataMessage);
       continue;
     }
