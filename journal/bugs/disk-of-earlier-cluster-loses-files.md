@@ -42,6 +42,8 @@ recovering a record, probably because the leader's log had them. Both tests stil
 - Two clusters whose first leaders both predate the fix have the same id, 0.
 - A disk or manager of the earlier cluster that runs during the first start of the new one can pass its id on. The new cluster has no data then.
 
+[Disk stamps](../disk-stamps.md) cover both, from the first start of disk format 5 on.
+
 Test: `test_disk_from_before_a_format_damages_nothing`, which fails without the fix.
 
 ## The refusal advised zeroing the original disks

@@ -40,9 +40,9 @@ A shard is allocated only after its record is durable. So a shard of an earlier 
 now lists that range first, and records damage, which defers the trims until a repair. The salvage raises `next_region` to the leader's first id, so the
 remaining shards do not cause a second report after the repair. Cost: at most one more listing for each reconciliation.
 
-A table that lacks only moves, and no new region, is still not detected, and no fix was tried. In the simulator, three `data_only` disks were removed after the snapshots. After the swap and its reversal, the repair reported shards
+A table that lacks only moves, and no new region, was not detected by that. In the simulator, three `data_only` disks were removed after the snapshots. After the swap and its reversal, the repair reported shards
 with a wrong checksum or identity on their new disks. With snapshots from after the removal, it reported nothing. No file was lost, also with six removed disks.
-The expected failure is `ShardsSurviveAStartWithARegionTableThatLacksOnlyMoves`.
+[Disk stamps](../disk-stamps.md) now keep those disks from starting. Test: `ShardsSurviveAStartWithARegionTableThatLacksOnlyMoves`.
 
 Test: `FilesSurviveAStartWithAnOutdatedRegionTable`, which fails without the fix.
 

@@ -83,13 +83,13 @@ Test: `FilesOfADeadNodeSurviveAMountDuringTheSwap`, an expected failure.
 
 ## Outdated images
 
-Open. An independent test, model-labelled, started five of six disks on older images for 20 s after a crash, with a manager and without a mount. After the current disks were put back,
+An independent test, model-labelled, started five of six disks on older images for 20 s after a crash, with a manager and without a mount. After the current disks were put back,
 the newer files gave EIO or were absent: 3 of 3 runs, and 6 of 19 with random layouts. With `f` = 0, `status` was healthy in one of them. It is no regression.
 
 The likely cause, from logs: an outdated majority reports no loss, so nothing waits. Its leader writes newer epochs and fences to the remaining disk. Afterwards the current record
-counts as outdated, and the last logs are not replayed in full. No fix was tried, for lack of time.
+counts as outdated, and the last logs are not replayed in full. [Disk stamps](../disk-stamps.md) fix that whenever one current disk answers.
 
-Test: `test_files_survive_a_start_on_outdated_disk_images`, an expected failure.
+Test: `test_files_survive_a_start_on_outdated_disk_images`.
 
 ## A return under a running leader
 

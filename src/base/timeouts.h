@@ -38,6 +38,8 @@ constexpr Duration kAdmissionTimeout = 1s;
 constexpr Duration kAllocationTimeout = 2s;
 // A restarted replica waits this long for unreachable peers before a majority suffices.
 constexpr Duration kCatchUpTimeout = 3s;
+// In a cold start, a manager waits this long for the stamps of the last fault_tolerance failure groups.
+constexpr Duration kStampCollectionTimeout = 3s;
 
 // Disk health.
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "block/disk_stamp.h"
 
 namespace gyrefs::block {
 
@@ -14,6 +15,8 @@ struct FenceTable {
   Incarnation next_incarnation = 1;
   // The incarnations below next_incarnation that are not fenced, in ascending order.
   std::vector<Incarnation> active;
+  // That of the view of `epoch`.
+  DiskStamp stamp{};
 
   bool is_fenced(Incarnation incarnation) const {
     return incarnation < next_incarnation && !std::binary_search(active.begin(), active.end(), incarnation);

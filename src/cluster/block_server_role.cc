@@ -1,17 +1,18 @@
 #include "cluster/block_server_role.h"
 
 #include "base/duration_format.h"
+#include "base/guard.h"
 #include "base/timeouts.h"
 #include "block/client/disk_table_fetch.h"
 #include "block/disk_peer.h"
 #include "block/lease.h"
 #include "block/server/block_server.h"
 #include "block/server/superblock.h"
-#include "cluster/disk_admission.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
 #include "cluster/settings_check.h"
 #include "cluster/settings_service.h"
+#include "cluster/stamp_reporter.h"
 #include "cluster/view_codec.h"
 #include "cluster/vote_service.h"
 #include "runtime/combinators.h"
@@ -20,15 +21,13 @@ namespace gyrefs::cluster {
 namespace {
 
 // Returns once the disk table does not list this block server. `config_index` is in Config::block_servers.
-Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
+Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server, rpc::RpcClient& rpc,
                               block::BlockServer& block_server, size_t config_index) {
   const DiskEntry settings = make_disk_entry(environment.config.block_servers[config_index]);
   std::optional<DiskId> served_disk;
   if (settings.is_initial()) served_disk = config_index;
   Epoch table_epoch = 0;
   const LeasePeriod period = LeaseTiming(environment.config).disk;
-  rpc::RpcClient rpc(environment, kNoIncarnation);
-  rpc.raise_priority();
   LeaderClient leader(environment, rpc);
   block::Lease lease(environment.runtime);
   Epoch applied_epoch = 0;
@@ -52,6 +51,7 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
     request.set_cpu_percent(static_cast<uint32_t>(100 * environment.runtime.get_cpu_load().utilization));
     request.set_write_rate(block_server.measure_write_rate());
     request.set_fence_epoch(applied_epoch);
+    *request.mutable_stamp_id() = block::encode_stamp_id(block_server.get_stamp().get_id());
     // The catch-up rejects a disk of another cluster.
     if (block_server.is_caught_up()) request.set_stored_fence_epoch(block_server.get_fence_epoch());
     request.set_max_wait_time(period.get_max_wait_time(lease.get_remaining_time()).count());
@@ -89,10 +89,11 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server,
       const auto& fence = reply.fence();
       if (fence_task.is_empty()) {
         fence_applied = std::make_shared<Event>();
-        fence_task.spawn(set_event_after(
-            apply_fence(
-                {fence.epoch(), fence.next_incarnation(), {fence.active().begin(), fence.active().end()}}),
-            fence_applied));
+        fence_task.spawn(set_event_after(apply_fence({fence.epoch(),
+                                                      fence.next_incarnation(),
+                                                      {fence.active().begin(), fence.active().end()},
+                                                      block::decode_stamp(fence.stamp())}),
+                                         fence_applied));
       }
       co_await fence_applied->wait_until(environment.runtime.get_time() + period.renewal_interval);
     } else {
@@ -126,6 +127,55 @@ Status make_stored_lease_error(const Config& config, Duration stored_duration) {
                   format_duration(stored_duration), format_duration(config.lease_duration)));
 }
 
+// The steps of a block server after the check of its settings.
+class BlockServerProcess {
+ public:
+  BlockServerProcess(const Environment& environment, rpc::RpcServer& server, size_t config_index)
+      : environment_(environment),
+        server_(server),
+        config_index_(config_index),
+        lease_rpc_(environment, kNoIncarnation),
+        stamps_(environment, lease_rpc_, config_index) {
+    lease_rpc_.raise_priority();
+  }
+
+  Task<Status> run_steps(Disk& disk, SectorUsageReader read_usage, std::function<void()> on_ready) {
+    CO_ASSIGN_OR_RETURN(const bool is_blank,
+                        co_await block::is_disk_blank(environment_, disk, config_index_));
+    if (is_blank && GYREFS_GUARD(blank_disk_admission)) {
+      if (on_ready) std::exchange(on_ready, {})();
+      CO_RETURN_IF_ERROR(co_await stamps_.wait_as_blank_disk(server_));
+    }
+    CO_ASSIGN_OR_RETURN(block_server_, co_await block::BlockServer::load(environment_, disk, config_index_));
+    if (on_ready) on_ready();
+    Runtime& runtime = environment_.runtime;
+    co_return co_await run_until_first(
+        runtime, run_until_first(runtime, block_server_->wait_for_failure(), stamps_.wait_for_refusal()),
+        serve_disk(std::move(read_usage)));
+  }
+
+ private:
+  Task<Status> serve_disk(SectorUsageReader read_usage) {
+    CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await stamps_.wait_until_cleared(server_, *block_server_));
+    CO_RETURN_IF_ERROR(co_await block_server_->start(server_, is_outdated));
+    block_server_->start_disk_probes();
+    block_server_->start_unused_sector_scans(
+        std::bind_front(std::move(read_usage), environment_, config_index_));
+    VoteService votes(environment_, server_);
+    TaskGroup table_fetches(environment_.runtime);
+    table_fetches.spawn(run_table_fetches(environment_, *block_server_));
+    co_return co_await renew_disk_lease(environment_, server_, lease_rpc_, *block_server_, config_index_);
+  }
+
+  Environment environment_;
+  rpc::RpcServer& server_;
+  const size_t config_index_;
+  // The stamp reports share the connections of the renewals.
+  rpc::RpcClient lease_rpc_;
+  std::unique_ptr<block::BlockServer> block_server_;
+  StampReporter stamps_;
+};
+
 }  // namespace
 
 Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, Disk& disk, DiskId disk_id,
@@ -149,24 +199,9 @@ Task<Status> run_block_server(Environment environment, rpc::RpcServer& server, D
   }
   if (!settings_service) settings_service.emplace(environment, server);
 
-  CO_ASSIGN_OR_RETURN(const bool is_blank, co_await block::is_disk_blank(environment, disk, disk_id));
-  if (is_blank && GYREFS_GUARD(blank_disk_admission)) {
-    if (on_ready) std::exchange(on_ready, {})();
-    CO_RETURN_IF_ERROR(co_await wait_for_admission(environment, server, disk_id, proto::DiskWait::BLANK));
-  }
-
-  CO_ASSIGN_OR_RETURN(const std::unique_ptr<block::BlockServer> block_server,
-                      co_await block::BlockServer::open(environment, server, disk, disk_id));
-  if (on_ready) on_ready();
-  block_server->start_disk_probes();
-  block_server->start_unused_sector_scans(std::bind_front(std::move(read_usage), environment, disk_id));
-  VoteService votes(environment, server);
-  TaskGroup table_fetches(environment.runtime);
-  table_fetches.spawn(run_table_fetches(environment, *block_server));
-  co_return co_await run_until_first(
-      environment.runtime,
-      run_until_first(environment.runtime, block_server->wait_for_failure(), settings.wait_for_refusal()),
-      renew_disk_lease(environment, server, *block_server, disk_id));
+  BlockServerProcess process(environment, server, disk_id);
+  co_return co_await run_until_first(environment.runtime, settings.wait_for_refusal(),
+                                     process.run_steps(disk, std::move(read_usage), std::move(on_ready)));
 }
 
 }  // namespace gyrefs::cluster

@@ -1,5 +1,6 @@
 #include "cluster/cluster_manager.h"
 
+#include "base/guard.h"
 #include "base/timeouts.h"
 #include "cluster/disk_admission.h"
 #include "cluster/election.h"
@@ -22,7 +23,8 @@ class ClusterManager::Implementation {
  public:
   Implementation(const Environment& environment, rpc::RpcServer& server, std::string name)
       : environment_(environment),
-        election_(environment, server, name),
+        stamps_(environment),
+        election_(environment, server, name, stamps_),
         settings_service_(environment, server, std::move(name),
                           [this] { return election_.get_serving_term() != nullptr; }),
         waiting_nodes_(environment),
@@ -32,6 +34,7 @@ class ClusterManager::Implementation {
     service_.add_method(this, &Implementation::handle_renewal);
     service_.add_method(this, &Implementation::handle_disk_renewal);
     service_.add_method(this, &Implementation::handle_disk_admission);
+    service_.add_method(this, &Implementation::handle_stamp_report);
     service_.add_method(this, &Implementation::handle_waiting_node_fetch);
     add_method<proto::ReportWaitingNodesRequest, proto::ReportWaitingNodesReply>();
     add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
@@ -117,6 +120,17 @@ class ClusterManager::Implementation {
     co_return co_await disk_admission_.handle_request(term->get_committer().get_view(), request);
   }
 
+  Task<Result<proto::ReportStampReply>> handle_stamp_report(const proto::ReportStampRequest& request,
+                                                            rpc::CallContext&) {
+    const std::shared_ptr<LeaderTerm> term = election_.get_serving_term();
+    if (term == nullptr) co_return co_await stamps_.judge_without_leader(request);
+    Result<proto::ReportStampReply> reply =
+        stamps_.judge_as_leader(request, term->get_committer().get_view());
+    if (reply.ok() && reply->verdict() == proto::ReportStampReply::DIVERGED && GYREFS_GUARD(diverged_leader))
+      term->get_committer().end_commits(ViewCommitter::Outcome::kLeaseLost);
+    co_return reply;
+  }
+
   Task<Result<proto::FetchWaitingNodesReply>> handle_waiting_node_fetch(
       const proto::FetchWaitingNodesRequest&, rpc::CallContext&) {
     proto::FetchWaitingNodesReply reply;
@@ -131,6 +145,7 @@ class ClusterManager::Implementation {
   }
 
   Environment environment_;
+  StampRegistry stamps_;
   Election election_;
   SettingsService settings_service_;
   WaitingNodeReporter waiting_nodes_;

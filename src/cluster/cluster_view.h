@@ -7,6 +7,7 @@
 
 #include "base/disk_health.h"
 #include "base/disk_table.h"
+#include "block/disk_stamp.h"
 #include "cluster/damage_report.h"
 
 namespace gyrefs::cluster {
@@ -93,6 +94,7 @@ struct ClusterView {
   // One for each entry of disk_table.
   std::vector<DiskState> disks;
   DamageReport damage;
+  block::DiskStamp stamp{};
 
   // An incarnation that joined after this view counts as kActive, and a removed one as kRecovered.
   MemberState get_state(Incarnation incarnation) const {

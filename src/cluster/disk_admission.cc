@@ -10,45 +10,66 @@
 namespace gyrefs::cluster {
 namespace {
 
-// The requests that a waiting block server answers.
-class WaitingDiskService {
- public:
-  WaitingDiskService(const Environment& environment, rpc::RpcServer& server, proto::DiskWait::Cause cause)
-      : environment_(environment), service_(environment, server) {
-    wait_.set_cause(cause);
-    wait_.set_id(environment.runtime.get_random_number());
-    service_.add_method(this, &WaitingDiskService::handle_status);
-    service_.add_method(this, &WaitingDiskService::handle_admission);
-  }
+std::string explain_wait(const Config& config, proto::DiskWait::Cause cause) {
+  if (cause == proto::DiskWait::DIVERGED) return std::string(kDivergenceMessage);
+  if (cause == proto::DiskWait::UNCONFIRMED)
+    return "too few block servers run to show that it is current; start the others";
+  return fmt::format(
+      "it counts as down until the cluster manager admits it. That needs at most fault_tolerance = {} "
+      "failure "
+      "groups that are blank, outdated or down. If it is the wrong disk, put the right one back; if more "
+      "disks "
+      "than that are lost, run gyrefs fsck --repair",
+      config.fault_tolerance);
+}
 
-  Task<Status> wait_for_repair() {
-    co_await admitted_.wait();
-    environment_.count_event("probe_disk_admitted_by_repair");
-    environment_.logger.warn("gyrefs fsck --repair has admitted the disk");
-    co_return Status();
-  }
+}  // namespace
 
- private:
-  Task<Result<proto::BlockServerStatusReply>> handle_status(const proto::BlockServerStatusRequest&,
-                                                            rpc::CallContext&) {
-    proto::BlockServerStatusReply reply;
-    *reply.mutable_wait() = wait_;
-    co_return reply;
-  }
+WaitingDiskService::WaitingDiskService(const Environment& environment, rpc::RpcServer& server,
+                                       size_t config_index)
+    : environment_(environment),
+      name_(environment.config.block_servers.at(config_index).name),
+      wait_id_(environment.runtime.get_random_number()),
+      gauges_(environment.metrics.register_gauges(
+          [this](GaugeList& gauges) { gauges.add("disk_awaits_admission", cause_.has_value()); })),
+      service_(environment, server) {
+  service_.add_method(this, &WaitingDiskService::handle_status);
+  service_.add_method(this, &WaitingDiskService::handle_admission);
+}
 
-  Task<Result<proto::AdmitDiskReply>> handle_admission(const proto::AdmitDiskRequest& request,
-                                                       rpc::CallContext&) {
-    if (std::ranges::count(request.wait_ids(), wait_.id()) > 0) admitted_.set();
-    co_return proto::AdmitDiskReply();
-  }
+void WaitingDiskService::set_cause(std::optional<proto::DiskWait::Cause> cause) {
+  if (std::exchange(cause_, cause) == cause || !cause) return;
+  environment_.count_event(fmt::format("probe_disk_{}", describe_wait_cause(*cause)));
+  environment_.count_event("probe_disk_waits_for_admission");
+  environment_.logger.warn("the disk of {} is {}, and stays unchanged: {}", name_,
+                           describe_wait_cause(*cause), explain_wait(environment_.config, *cause));
+}
 
-  Environment environment_;
-  proto::DiskWait wait_;
-  Event admitted_;
-  rpc::RpcService service_;
-};
+Task<Status> WaitingDiskService::wait_for_repair() {
+  co_await admitted_.wait();
+  environment_.count_event("probe_disk_admitted_by_repair");
+  environment_.logger.warn("gyrefs fsck --repair has admitted the disk");
+  co_return Status();
+}
 
-Task<Status> request_admission_from_leader(Environment environment, DiskEntry settings) {
+Task<Result<proto::BlockServerStatusReply>> WaitingDiskService::handle_status(
+    const proto::BlockServerStatusRequest&, rpc::CallContext&) {
+  proto::BlockServerStatusReply reply;
+  if (!cause_) co_return reply;
+  reply.mutable_wait()->set_cause(*cause_);
+  reply.mutable_wait()->set_id(wait_id_);
+  co_return reply;
+}
+
+Task<Result<proto::AdmitDiskReply>> WaitingDiskService::handle_admission(
+    const proto::AdmitDiskRequest& request, rpc::CallContext&) {
+  if (cause_ && cause_ != proto::DiskWait::DIVERGED && std::ranges::count(request.wait_ids(), wait_id_) > 0)
+    admitted_.set();
+  co_return proto::AdmitDiskReply();
+}
+
+Task<Status> request_admission_from_leader(Environment environment, size_t config_index) {
+  const DiskEntry settings = make_disk_entry(environment.config.block_servers.at(config_index));
   const LeaseTiming timing(environment.config);
   rpc::RpcClient rpc(environment, kNoIncarnation);
   LeaderClient leader(environment, rpc);
@@ -71,26 +92,6 @@ Task<Status> request_admission_from_leader(Environment environment, DiskEntry se
                                describe_admission_refusal(environment.config, groups));
     }
   }
-}
-
-}  // namespace
-
-Task<Status> wait_for_admission(Environment environment, rpc::RpcServer& server, size_t config_index,
-                                proto::DiskWait::Cause cause) {
-  const BlockServerConfig& settings = environment.config.block_servers.at(config_index);
-  environment.count_event("probe_disk_waits_for_admission");
-  environment.logger.warn(
-      "the disk of {} is {}, so it stays unchanged and counts as down until the cluster manager admits it. "
-      "That "
-      "needs at most fault_tolerance = {} failure groups that are blank, outdated or down. If it is the "
-      "wrong "
-      "disk, put the right one back; if more disks than that are lost, run gyrefs fsck --repair",
-      settings.name, describe_wait_cause(cause), environment.config.fault_tolerance);
-  const GaugeRegistration registration =
-      environment.metrics.register_gauges([](GaugeList& gauges) { gauges.add("disk_awaits_admission", 1); });
-  WaitingDiskService service(environment, server, cause);
-  co_return co_await run_until_first(environment.runtime, service.wait_for_repair(),
-                                     request_admission_from_leader(environment, make_disk_entry(settings)));
 }
 
 bool DiskAdmissionControl::has_contents(const DiskTable& table, DiskId disk) const {

@@ -9,11 +9,34 @@
 // swapped by mistake cause an outage, which ends when the original ones return (docs/internals/damage.md).
 namespace gyrefs::cluster {
 
-// The block server's side. Returns once the leader or `gyrefs fsck --repair` has admitted the disk, and fails
-// if the disk table does not list the block server. Meanwhile the process answers only status requests and
-// the repair, so the caller opens the disk afterwards. `config_index` is in Config::block_servers.
-Task<Status> wait_for_admission(Environment environment, rpc::RpcServer& server, size_t config_index,
-                                proto::DiskWait::Cause cause);
+// Answers the status requests and the repair while a block server waits. `config_index` is in
+// Config::block_servers.
+class WaitingDiskService {
+ public:
+  WaitingDiskService(const Environment& environment, rpc::RpcServer& server, size_t config_index);
+
+  // Logs each new cause. Without a cause, the disk is reported as catching up, and no repair admits it.
+  void set_cause(std::optional<proto::DiskWait::Cause> cause);
+  // Returns once `gyrefs fsck --repair` has admitted the disk.
+  Task<Status> wait_for_repair();
+
+ private:
+  Task<Result<proto::BlockServerStatusReply>> handle_status(const proto::BlockServerStatusRequest& request,
+                                                            rpc::CallContext& context);
+  Task<Result<proto::AdmitDiskReply>> handle_admission(const proto::AdmitDiskRequest& request,
+                                                       rpc::CallContext& context);
+
+  Environment environment_;
+  const std::string& name_;
+  const uint64_t wait_id_;
+  std::optional<proto::DiskWait::Cause> cause_;
+  Event admitted_;
+  const GaugeRegistration gauges_;
+  rpc::RpcService service_;
+};
+
+// Returns once the leader has admitted the disk. Fails if the disk table does not list the block server.
+Task<Status> request_admission_from_leader(Environment environment, size_t config_index);
 
 // The leader's side.
 class DiskAdmissionControl {

@@ -38,6 +38,12 @@ bool DiskSurvey::has_waiting_disk() const {
   return !list_disks(std::bind_front(&DiskSurvey::is_waiting, this)).empty();
 }
 
+bool DiskSurvey::has_diverged_disk() const {
+  return std::ranges::any_of(replies, [](const auto& reply) {
+    return reply.ok() && reply->wait().cause() == proto::DiskWait::DIVERGED;
+  });
+}
+
 bool DiskSurvey::needs_salvage() const {
   return std::ranges::any_of(replies, [](const auto& reply) { return reply.ok() && reply->needs_salvage(); });
 }
@@ -68,15 +74,17 @@ std::string DiskSurvey::join_disk_names(const DiskPredicate& predicate) const {
 }
 
 bool DiskSurvey::is_admission_blocked(const Config& config) const {
+  if (has_diverged_disk()) return true;
   return has_waiting_disk() &&
          list_failure_groups(std::bind_front(&DiskSurvey::has_failed, this)).size() > config.fault_tolerance;
 }
 
 bool DiskSurvey::has_too_many_waiting_disks(const Config& config) const {
   const auto is_waiting_with_metadata = [this](DiskId disk) {
-    return is_waiting(disk) && table.count_replicas(disk) > 0;
+    return is_waiting(disk) && replies[disk]->wait().cause() != proto::DiskWait::UNCONFIRMED &&
+           table.count_replicas(disk) > 0;
   };
-  return list_failure_groups(is_waiting_with_metadata).size() > config.fault_tolerance;
+  return has_diverged_disk() || list_failure_groups(is_waiting_with_metadata).size() > config.fault_tolerance;
 }
 
 std::string DiskSurvey::describe_blocked_admission(const Config& config) const {
@@ -86,8 +94,10 @@ std::string DiskSurvey::describe_blocked_admission(const Config& config) const {
         fmt::format("{} ({})", table.entries[disk].name, describe_wait_cause(replies[disk]->wait().cause())));
   }
   return fmt::format("disks wait for admission: {}; {}", fmt::join(descriptions, ", "),
-                     describe_admission_refusal(
-                         config, list_failure_groups(std::bind_front(&DiskSurvey::has_failed, this))));
+                     has_diverged_disk()
+                         ? std::string(kDivergenceMessage)
+                         : describe_admission_refusal(
+                               config, list_failure_groups(std::bind_front(&DiskSurvey::has_failed, this))));
 }
 
 std::string_view describe_wait_cause(proto::DiskWait::Cause cause) {
@@ -96,6 +106,10 @@ std::string_view describe_wait_cause(proto::DiskWait::Cause cause) {
       return "blank";
     case proto::DiskWait::OUTDATED:
       return "outdated";
+    case proto::DiskWait::UNCONFIRMED:
+      return "unconfirmed";
+    case proto::DiskWait::DIVERGED:
+      return "diverged";
     default:
       return "waiting";
   }

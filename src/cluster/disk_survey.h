@@ -9,6 +9,14 @@
 
 namespace gyrefs::cluster {
 
+constexpr std::string_view kDivergenceMessage =
+    "the cluster has run on outdated disks, so two sets of disks have different changes. Stop the block "
+    "servers "
+    "that a manager's log names as diverged to continue with the other set. To return to their set, stop "
+    "every "
+    "process and put back the disks that belong to it. Replace each disk of the abandoned set with a zeroed "
+    "one";
+
 // The status of every block server, as each has reported it itself.
 struct DiskSurvey {
   using DiskPredicate = std::function<bool(DiskId)>;
@@ -21,6 +29,7 @@ struct DiskSurvey {
     return !has_answered(disk) || is_waiting(disk) || replies[disk]->has_incomplete_replica();
   }
   bool has_waiting_disk() const;
+  bool has_diverged_disk() const;
   bool needs_salvage() const;
   bool has_metadata_loss() const;
   const PlacementGroup& get_record_group() const;
@@ -31,10 +40,10 @@ struct DiskSurvey {
   // Returns the names, separated by commas.
   std::string join_disk_names(const DiskPredicate& predicate) const;
 
-  // True if a disk waits while more than fault_tolerance failure groups have failed.
+  // True if a disk has diverged, or waits while more than fault_tolerance failure groups have failed.
   bool is_admission_blocked(const Config& config) const;
-  // True if the waiting disks with metadata alone exceed fault_tolerance, so that no start of another block
-  // server can end their wait.
+  // True if a disk has diverged, or the blank and outdated disks with metadata alone exceed fault_tolerance,
+  // so that no start of another block server can end their wait.
   bool has_too_many_waiting_disks(const Config& config) const;
   // Names the waiting disks, the cause and the remedy. Requires is_admission_blocked.
   std::string describe_blocked_admission(const Config& config) const;

@@ -9,7 +9,8 @@
 
 namespace gyrefs::cluster {
 
-Election::Election(const Environment& environment, rpc::RpcServer& server, std::string name)
+Election::Election(const Environment& environment, rpc::RpcServer& server, std::string name,
+                   StampRegistry& stamps)
     : environment_(environment),
       timing_(environment.config),
       rpc_(environment, kNoIncarnation),
@@ -17,6 +18,7 @@ Election::Election(const Environment& environment, rpc::RpcServer& server, std::
       candidate_{environment.runtime.get_random_number() | 1, name.substr(0, kMaxMemberNameLength), server,
                  rpc_, record_},
       votes_(environment, rpc_, candidate_.id),
+      stamps_(stamps),
       tasks_(environment.tasks) {
   rpc_.raise_priority();
   tasks_.spawn(run_campaigns());
@@ -147,14 +149,15 @@ Task<> Election::wait_for_longer_leases(const RecordValue& record, const DiskTab
   }
 }
 
-Task<Status> Election::validate_record(RecordValue& record, Epoch table_epoch,
+Task<Status> Election::validate_record(RecordValue& record, Epoch table_epoch, Epoch stamp_epoch,
                                        std::optional<uint64_t> instance_id) {
   DiskDirectory& directory = environment_.disk_directory;
   if (record.view.epoch != 0) directory.set_instance_id(record.view.disk_table.instance_id);
   if (!instance_id) instance_id = directory.get_instance_id();
   // Only committed tables are published, so a record with an older one has been lost.
   const bool may_be_lost = record.may_be_outdated || record.view.disk_table.epoch < table_epoch ||
-                           record.view.epoch < min_record_epoch_;
+                           record.view.epoch < min_record_epoch_ ||
+                           (record.view.stamp.epoch < stamp_epoch && GYREFS_GUARD(record_stamp));
   if (may_be_lost && instance_id == directory.get_instance_id() && GYREFS_GUARD(record_restoration))
     CO_RETURN_IF_ERROR(co_await restore_cluster_record(environment_, rpc_, table_epoch, record));
   if (!instance_id || instance_id == directory.get_instance_id()) co_return Status();
@@ -162,16 +165,19 @@ Task<Status> Election::validate_record(RecordValue& record, Epoch table_epoch,
 }
 
 Task<std::shared_ptr<LeaderTerm>> Election::run_campaign() {
+  if (stamps_.has_conflict()) co_return nullptr;
   // These votes keep other candidates from outbidding the reserve.
   if (!is_sufficient(co_await votes_.collect_votes(proto::LeaderVoteRequest::ACQUIRE))) co_return nullptr;
   const Epoch table_epoch = environment_.disk_directory.get_table().epoch;
+  const Epoch stamp_epoch = stamps_.get_newest_epoch();
   const std::optional<uint64_t> instance_id = environment_.disk_directory.get_instance_id();
   std::optional<Result<RecordValue>> record =
       co_await run_with_timeout(environment_.runtime, timing_.base_period, record_.reserve());
   if (!record) co_return nullptr;
   const bool is_record_empty = record->ok() && (*record)->view.epoch == 0;
   if (record->ok()) {
-    if (const Status status = co_await validate_record(**record, table_epoch, instance_id); !status.ok())
+    if (const Status status = co_await validate_record(**record, table_epoch, stamp_epoch, instance_id);
+        !status.ok())
       record = status;
   }
   if (!record->ok()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/leader_term.h"
+#include "cluster/stamp_registry.h"
 #include "cluster/vote_client.h"
 
 namespace gyrefs::cluster {
@@ -12,7 +13,7 @@ namespace gyrefs::cluster {
 // fails if such a reserve has happened.
 class Election {
  public:
-  Election(const Environment& environment, rpc::RpcServer& server, std::string name);
+  Election(const Environment& environment, rpc::RpcServer& server, std::string name, StampRegistry& stamps);
 
   // Returns the serving term of this process, or nullptr.
   std::shared_ptr<LeaderTerm> get_serving_term() const;
@@ -39,8 +40,10 @@ class Election {
   // earlier setting has ended.
   Task<> wait_for_longer_leases(const RecordValue& record, const DiskTable& disks);
   // Takes the instance id of `record`, and restores `record` if it is outdated. `table_epoch` and
-  // `instance_id` are those of the DiskDirectory before the record was read. Fails if it must be read again.
-  Task<Status> validate_record(RecordValue& record, Epoch table_epoch, std::optional<uint64_t> instance_id);
+  // `instance_id` are those of the DiskDirectory before the record was read, and `stamp_epoch` is that of the
+  // newest reported stamp then. Fails if it must be read again.
+  Task<Status> validate_record(RecordValue& record, Epoch table_epoch, Epoch stamp_epoch,
+                               std::optional<uint64_t> instance_id);
   // Returns nullptr if the campaign has failed.
   Task<std::shared_ptr<LeaderTerm>> run_campaign();
   Task<> serve_term(std::shared_ptr<LeaderTerm> term);
@@ -52,6 +55,7 @@ class Election {
   ClusterRecord record_;
   const Candidate candidate_;
   VoteClient votes_;
+  StampRegistry& stamps_;
 
   TimePoint join_eligibility_end_ = TimePoint::min();
   Incarnation resigned_member_ = kNoIncarnation;

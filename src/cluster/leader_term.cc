@@ -17,6 +17,7 @@ LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidat
       timing_(environment.config),
       committer_(environment, candidate.record, candidate.id, *this, std::move(record.view), lease_end),
       leases_(environment, view_),
+      stamps_(environment, view_.stamp),
       admission_(environment, candidate.rpc, view_, leases_),
       joins_(environment),
       arbiter_tasks_(environment.tasks),
@@ -74,7 +75,8 @@ bool LeaderTerm::needs_leader_member(const ClusterView& view) const {
 }
 
 bool LeaderTerm::has_pending_changes() const {
-  return joins_.is_ready(view_) || needs_leader_member(view_) || leases_.has_pending_changes(view_);
+  return joins_.is_ready(view_) || needs_leader_member(view_) || leases_.has_pending_changes(view_) ||
+         stamps_.is_stamp_due(view_);
 }
 
 void LeaderTerm::update_view(ClusterView& view) {
@@ -84,6 +86,7 @@ void LeaderTerm::update_view(ClusterView& view) {
     view.disk_table.epoch = view.epoch;
   }
   leases_.update_view(view);
+  stamps_.update_view(view);
   if (needs_leader_member(view) && !committer_.is_resigning())
     view.leader = candidate_.server.get_incarnation();
   if (view.find_active_member(view.leader) == nullptr) view.leader = kNoIncarnation;

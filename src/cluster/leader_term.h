@@ -5,6 +5,7 @@
 #include "cluster/join_queue.h"
 #include "cluster/lease_table.h"
 #include "cluster/report_arbiter.h"
+#include "cluster/stamp_issuer.h"
 #include "cluster/view_committer.h"
 #include "proto/cluster.pb.h"
 #include "rpc/rpc_server.h"
@@ -81,6 +82,7 @@ class LeaderTerm final : private ViewPolicy {
   ViewCommitter committer_;
   const ClusterView& view_ = committer_.get_view();
   LeaseTable leases_;
+  StampIssuer stamps_;
   AdmissionControl admission_;
   JoinQueue joins_;
   // The time for which this term has served, without the time in which the process did not run.

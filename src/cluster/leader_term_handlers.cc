@@ -86,6 +86,9 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
 
 Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDiskLeaseRequest& request) {
   caller_server_names_.insert(request.disk().name());
+  const block::StampId stamp_id = block::decode_stamp_id(request.stamp_id());
+  // Such a disk must store nothing of this term. Without a lease it reports its stamp, which gets a verdict.
+  if (!view_.stamp.descends_from(stamp_id) && GYREFS_GUARD(renewal_stamp)) co_return make_not_leader_error();
   proto::RenewDiskLeaseReply reply;
   if (request.disk_table_epoch() < view_.disk_table.epoch ||
       request.instance_id() != view_.disk_table.instance_id) {
@@ -101,6 +104,7 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   }
   environment_.disk_directory.set_load(disk,
                                        {std::min(request.cpu_percent() / 100.0, 1.0), request.write_rate()});
+  stamps_.record_acknowledgement(disk, stamp_id.epoch);
   const DiskReport report{request.boot_id(), Duration(request.latency()), request.write_counter()};
   reply.set_lease_duration(leases_.renew_disk(disk, report, request.fence_epoch()).count());
   if (leases_.is_fencing() || view_.disks[disk] != leases_.get_disks().get_states()[disk])
@@ -110,7 +114,7 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
     arbiter_.record_disk_wait();
   for (const DiskId unavailable : view_.list_unavailable_disks()) reply.add_unavailable_disks(unavailable);
   const TimePoint deadline = get_poll_deadline(request.max_wait_time());
-  while (request.fence_epoch() >= leases_.get_fence_epoch()) {
+  while (request.fence_epoch() >= std::max(leases_.get_fence_epoch(), view_.stamp.epoch)) {
     if (committer_.has_ended()) co_return make_not_leader_error();
     if (!co_await committer_.get_change_condition().wait_until(deadline)) co_return reply;
     if (request.disk_table_epoch() < view_.disk_table.epoch) co_return reply;
@@ -118,6 +122,7 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   proto::RenewDiskLeaseReply::Fence& fence = *reply.mutable_fence();
   fence.set_epoch(view_.epoch);
   fence.set_next_incarnation(view_.next_incarnation);
+  *fence.mutable_stamp() = block::encode_stamp(view_.stamp);
   for (const auto& [incarnation, lease] : leases_.get_members()) fence.add_active(incarnation);
   co_return reply;
 }

@@ -101,6 +101,7 @@ proto::SurveyMetadataReply merge_survey_replies(const std::map<Address, SurveyRe
     if (!reply.ok()) continue;
     survey.set_max_epoch(std::max(survey.max_epoch(), reply->max_epoch()));
     survey.set_max_incarnation(std::max(survey.max_incarnation(), reply->max_incarnation()));
+    if (reply->stamp().epoch() > survey.stamp().epoch()) *survey.mutable_stamp() = reply->stamp();
     survey.mutable_log_owners()->MergeFrom(reply->log_owners());
   }
   return survey;
@@ -146,6 +147,8 @@ Task<Status> restore_cluster_record(const Environment& environment, rpc::RpcClie
   // Nothing is fenced or granted until this member is expelled, when the lease of every unknown or expelled
   // one has ended.
   if (is_outdated || has_expelled_nodes) view.members[view.next_incarnation++] = {.name = "unknown"};
+  if (survey.stamp().epoch() > view.stamp.epoch && GYREFS_GUARD(restored_stamp))
+    view.stamp = block::decode_stamp(survey.stamp());
   if (!is_outdated) co_return Status();
 
   environment.count_event("probe_cluster_record_restored");

@@ -114,6 +114,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
   }
   if (view.disk_table != base.disk_table) *delta.mutable_disk_table() = encode_disk_table(view.disk_table);
   if (view.damage != base.damage) *delta.mutable_damage() = encode_damage_report(view.damage);
+  if (view.stamp != base.stamp) *delta.mutable_stamp() = block::encode_stamp(view.stamp);
   return delta;
 }
 
@@ -144,6 +145,7 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   if (delta.has_disk_table()) view.disk_table = std::move(disk_table);
   if (is_complete) view.members.clear();
   if (is_complete || delta.has_damage()) view.damage = decode_damage_report(delta.damage());
+  if (is_complete || delta.has_stamp()) view.stamp = block::decode_stamp(delta.stamp());
   view.epoch = delta.epoch();
   view.leader = delta.leader();
   view.next_incarnation = delta.next_incarnation();

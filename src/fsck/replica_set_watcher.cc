@@ -149,7 +149,8 @@ Task<Status> watch_replica_sets(Environment environment, const RepairOptions* re
     // The leader admits the disks itself if the other failures end.
     if (!survey.has_too_many_waiting_disks(config)) admission = admission_filter.filter_status(admission);
     const bool has_loss = !admission.ok() || survey.needs_salvage();
-    if (repair == nullptr) {
+    // Only the administrator can choose between diverged disks.
+    if (repair == nullptr || survey.has_diverged_disk()) {
       if (!admission.ok()) co_return admission;
       if (has_loss) co_return make_error(EUCLEAN, kDamagedMetadataMessage);
       continue;

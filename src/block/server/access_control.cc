@@ -25,7 +25,10 @@ Task<> AccessControl::load_fence_table() {
   const std::optional<proto::StoreEntry> entry = co_await store_.read(kFenceTableKey);
   proto::StoredFenceTable stored;
   if (!entry || !stored.ParseFromString(entry->value())) co_return;
-  table_ = {stored.epoch(), stored.next_incarnation(), {stored.active().begin(), stored.active().end()}};
+  table_ = {stored.epoch(),
+            stored.next_incarnation(),
+            {stored.active().begin(), stored.active().end()},
+            decode_stamp(stored.stamp())};
   applied_table_ = table_;
   if (stored.epoch() != 0) environment_.disk_directory.set_instance_id(stored.instance_id());
 }
@@ -36,6 +39,7 @@ void AccessControl::store_fence_table() {
   stored.set_instance_id(environment_.disk_directory.get_instance_id().value_or(0));
   stored.set_next_incarnation(table_.next_incarnation);
   stored.mutable_active()->Add(table_.active.begin(), table_.active.end());
+  if (!table_.stamp.is_empty()) *stored.mutable_stamp() = encode_stamp(table_.stamp);
   store_.write_local(kFenceTableKey, stored.SerializeAsString());
 }
 

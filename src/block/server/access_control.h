@@ -34,8 +34,11 @@ class AccessControl {
   Task<> apply_fence_table(FenceTable table);
   const FenceTable& get_fence_table() const { return table_; }
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
+  const DiskStamp& get_durable_stamp() const { return applied_table_.stamp; }
   void extend_lease(TimePoint deadline);
   bool has_lease() const { return lease_.is_valid(); }
+  bool has_had_lease() const { return has_had_lease_; }
+  Duration get_remaining_lease_time() const { return std::max(lease_.get_remaining_time(), 0ns); }
 
   // No node waits for the background writes of the data mover.
   bool has_foreground_writes() const {

@@ -29,6 +29,8 @@ AdminService::AdminService(const Environment& environment, rpc::RpcServer& serve
       boot_id_(boot_id),
       is_caught_up_(std::move(is_caught_up)),
       gauges_(environment.metrics.register_gauges([this](GaugeList& gauges) {
+        // Until this service starts, WaitingDiskService reports the value.
+        gauges.add("disk_awaits_admission", 0);
         gauges.add("disk_hung", disk_.get_latency() >= kHungDiskLatency);
         gauges.add("disk_latency_seconds", disk_.get_latency());
         gauges.add("unreadable_sectors", count_unreadable_sectors());

@@ -1,5 +1,6 @@
 #include "block/server/block_server.h"
 
+#include "base/guard.h"
 #include "base/timeouts.h"
 #include "block/server/admin_service.h"
 #include "block/server/data_service.h"
@@ -143,15 +144,29 @@ void BlockServer::Components::handle_lost_entry(const StoreKey& key, const proto
   }
 }
 
-Task<Result<std::unique_ptr<BlockServer>>> BlockServer::open(Environment environment, rpc::RpcServer& server,
-                                                             Disk& disk, DiskId disk_id) {
+Task<Result<std::unique_ptr<BlockServer>>> BlockServer::load(Environment environment, Disk& disk,
+                                                             DiskId disk_id) {
   CO_ASSIGN_OR_RETURN(const DiskIdentity identity, co_await load_superblock(environment, disk, disk_id));
   auto components = std::make_unique<Components>(environment, disk, identity, disk_id);
   CO_RETURN_IF_ERROR(co_await components->recover(identity.cluster_id));
-  CO_RETURN_IF_ERROR(co_await run_until_first(environment.runtime, components->store_boot_records(),
-                                              components->disk.wait_for_failure()));
-  components->start_services(server);
   co_return std::unique_ptr<BlockServer>(new BlockServer(std::move(components)));
+}
+
+Task<Status> BlockServer::start(rpc::RpcServer& server, bool is_outdated) {
+  if (is_outdated && GYREFS_GUARD(outdated_replicas)) {
+    for (auto& [replica_set, replica] : components_->replicas) replica.record_rollback();
+  }
+  CO_RETURN_IF_ERROR(co_await run_until_first(components_->environment.runtime,
+                                              components_->store_boot_records(), wait_for_failure()));
+  components_->start_services(server);
+  co_return Status();
+}
+
+Task<Result<std::unique_ptr<BlockServer>>> BlockServer::open(Environment environment, rpc::RpcServer& server,
+                                                             Disk& disk, DiskId disk_id) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<BlockServer> block_server, co_await load(environment, disk, disk_id));
+  CO_RETURN_IF_ERROR(co_await block_server->start(server, /*is_outdated=*/false));
+  co_return std::move(block_server);
 }
 
 BlockServer::BlockServer(std::unique_ptr<Components> components) : components_(std::move(components)) {}
@@ -163,6 +178,8 @@ Task<> BlockServer::apply_fence_table(FenceTable table) {
 }
 
 Epoch BlockServer::get_fence_epoch() const { return components_->access.get_fence_epoch(); }
+
+const DiskStamp& BlockServer::get_stamp() const { return components_->access.get_durable_stamp(); }
 
 void BlockServer::extend_lease(TimePoint deadline) { components_->access.extend_lease(deadline); }
 
@@ -189,6 +206,12 @@ bool BlockServer::is_caught_up() const { return components_->host.is_caught_up()
 void BlockServer::adopt_disk_table() { components_->host.notify_table_change(); }
 
 bool BlockServer::has_lease() const { return components_->access.has_lease(); }
+
+bool BlockServer::has_had_lease() const { return components_->access.has_had_lease(); }
+
+Duration BlockServer::get_remaining_lease_time() const {
+  return components_->access.get_remaining_lease_time();
+}
 
 Task<Status> BlockServer::wait_for_failure() { return components_->disk.wait_for_failure(); }
 

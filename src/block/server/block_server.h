@@ -22,6 +22,11 @@ class BlockServer {
   // The disk takes the configured lease_duration, which the caller has confirmed with the cluster.
   // `disk_id` is the index in Config::block_servers. For an added server, the caller calls
   // set_served_disk.
+  // The result serves nothing, and calls no peer, before `start`.
+  static Task<Result<std::unique_ptr<BlockServer>>> load(Environment environment, Disk& disk, DiskId disk_id);
+  // If `is_outdated`, each replica keeps its entries, but catches up like that of a zeroed disk.
+  Task<Status> start(rpc::RpcServer& server, bool is_outdated);
+  // Combines `load` and `start`, for a disk that is known to be current.
   static Task<Result<std::unique_ptr<BlockServer>>> open(Environment environment, rpc::RpcServer& server,
                                                          Disk& disk, DiskId disk_id);
   ~BlockServer();
@@ -29,6 +34,8 @@ class BlockServer {
   // Returns once `table` (or a newer one) is durable and the accepted I/O of fenced incarnations has drained.
   Task<> apply_fence_table(FenceTable table);
   Epoch get_fence_epoch() const;
+  // Returns the stamp of the last fence table that is durable.
+  const DiskStamp& get_stamp() const;
   // Serves nodes until `deadline`. The caller has applied the current fence table.
   void extend_lease(TimePoint deadline);
 
@@ -55,6 +62,9 @@ class BlockServer {
   // background.
   void adopt_disk_table();
   bool has_lease() const;
+  bool has_had_lease() const;
+  // Returns 0 without a lease.
+  Duration get_remaining_lease_time() const;
   // Returns the cause once the disk has failed a write or sync, or its peers have shown that it belongs to
   // another cluster of the same name. The process must then exit.
   Task<Status> wait_for_failure();

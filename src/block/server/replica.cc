@@ -242,6 +242,10 @@ void Replica::clear_peer_records() {
   store_state();
 }
 
+void Replica::record_rollback() {
+  if (is_member() && claims_completeness(state_)) set_integrity(proto::ReplicaState::EMPTY);
+}
+
 bool Replica::detect_rollback(const proto::ReplicaState& peer) {
   if (!is_member() || !claims_completeness(state_) ||
       std::cmp_greater_equal(get_own_slot(), peer.peer_records_size()))
@@ -261,7 +265,7 @@ bool Replica::detect_rollback(const proto::ReplicaState& peer) {
         replica_set_);
     record_loss(/*is_total=*/false);
   }
-  set_integrity(proto::ReplicaState::EMPTY);
+  record_rollback();
   return true;
 }
 

@@ -34,6 +34,8 @@ class Replica {
   void store_state();
   // Stops counting toward majorities, and takes a boot number above all known ones, which starts a catch-up.
   void start_boot();
+  // Makes a member incomplete, because its disk was rolled back. The caller then starts a boot.
+  void record_rollback();
   // Records that an entry or a page, which may have been acknowledged, is lost, and starts a boot.
   void record_lost_entry(const proto::StoreEntry& entry);
   // If all lost entries are known, and peers have supplied them, makes the replica complete and starts a

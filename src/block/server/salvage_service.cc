@@ -52,6 +52,7 @@ Task<Result<proto::SurveyMetadataReply>> SalvageService::survey_identifiers(
   }
   proto::SurveyMetadataReply reply;
   reply.set_max_epoch(max_epoch);
+  *reply.mutable_stamp() = encode_stamp(access_.get_durable_stamp());
   reply.set_max_incarnation(max_incarnation);
   reply.mutable_log_owners()->Add(log_owners.begin(), log_owners.end());
   co_return reply;

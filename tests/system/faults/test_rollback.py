@@ -20,4 +20,4 @@ def test_rollback_is_reported_after_the_current_replica_has_moved(make_cluster):
     for name in ("block-server-2", "block-server-0"):
         cluster.start(name)
         time.sleep(8)
-    wait_until(lambda: "metadata may be lost" in " ".join(get_report(cluster)["problems"]))
+    wait_until(lambda: "block-server-2 (diverged)" in " ".join(get_report(cluster)["problems"]))

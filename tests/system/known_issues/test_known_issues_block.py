@@ -14,7 +14,7 @@ from rollback_support import REMAINING_NAMES, start_and_wait_for_leader, start_w
 
 
 @pytest.mark.xfail(reason="the two running disks equal those after a crash without a rollback",
-                   raises=AssertionError, strict=False)
+                   raises=AssertionError, strict=True)
 def test_rollback_that_only_an_absent_disk_knows_returns_no_old_contents(make_cluster):
     _, path = start_with_rolled_back_disk(make_cluster)
     assert path.read_bytes() == b"new"

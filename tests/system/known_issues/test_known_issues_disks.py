@@ -1,7 +1,6 @@
 """Open bugs in the rebuild and replacement of disks."""
 
 import json
-import os
 import shutil
 import subprocess
 import time
@@ -12,7 +11,6 @@ from disk_management_support import edit_config, get_address, select_address
 from fault_support import get_leader
 from harness import make_command, run_gyrefs, wait_until, zero_file
 from namespace_cluster import NamespaceCluster
-from rollback_support import start_and_wait_for_leader
 
 
 def run_administration_command(cluster, *arguments):
@@ -81,48 +79,11 @@ def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster)
             server.kill()
 
 
-SERVER_NAMES = [f"block-server-{index}" for index in range(6)]
-
-
-def make_six_disk_cluster(make_cluster, lease_duration="4s"):
-    cluster = make_cluster(nodes=1, block_servers=6, managers=1, fault_tolerance=1, disk_size="64MiB",
-                           lease_duration=lease_duration, operation_timeout="10s")
-    cluster.expects_clean_fsck = False
-    return cluster
-
-
-@pytest.mark.xfail(reason="the outdated majority is not recognized", strict=False)
-def test_files_survive_a_start_on_outdated_disk_images(make_cluster):
-    cluster = make_six_disk_cluster(make_cluster)
-    names = [*SERVER_NAMES, "manager-0"]
-    (cluster.mounts[0] / "earlier").write_bytes(os.urandom(1 << 20))
-    cluster.down()
-    disk_paths = [cluster.get_disk_path(name) for name in SERVER_NAMES[:-1]]
-    for disk_path in disk_paths:
-        shutil.copy(disk_path, disk_path.with_suffix(".outdated"))
-    start_and_wait_for_leader(cluster, [*names, "node-0"])
-    expected_files = {cluster.mounts[0] / str(index): os.urandom(1 << 20) for index in range(8)}
-    for path, data in expected_files.items():
-        path.write_bytes(data)
-    cluster.kill_all()
-    for disk_path in disk_paths:
-        disk_path.rename(disk_path.with_suffix(".current"))
-        disk_path.with_suffix(".outdated").rename(disk_path)
-    start_and_wait_for_leader(cluster, names)
-    # The leader recovers its predecessor in this interval.
-    time.sleep(8)
-    cluster.down()
-    for disk_path in disk_paths:
-        disk_path.with_suffix(".current").rename(disk_path)
-    start_and_wait_for_leader(cluster, [*names, "node-0"])
-    assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
-
-
 @pytest.mark.xfail(reason="a new leader restarts the disk's timeout, but not the command's", strict=False)
 def test_stopped_block_server_is_replaced_during_a_change_of_the_leader(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=5, managers=2, fault_tolerance=1, disk_size="64MiB")
     cluster.expects_clean_fsck = False
-    name = SERVER_NAMES[1]
+    name = "block-server-1"
     wait_until(lambda: get_report(cluster)["health"] == "healthy", timeout=20)
     edit_config(cluster, get_address(cluster, name), select_address(cluster))
     cluster.kill(name)

@@ -20,8 +20,10 @@ def start_with_outdated_full_disk(make_cluster):
     for name in SMALL_FILE_NAMES:
         (cluster.mounts[0] / name).touch()
         os.setxattr(cluster.mounts[0] / name, "user.value", make_contents(name, ATTRIBUTE_SIZE))
-    cluster.down()
-    for name in ("block-server-0", "block-server-1", "manager-0", "node-0"):
+    # block-server-1 keeps running. After a cold start, a disk that was down would wait for block-server-2.
+    for name in ("node-0", "manager-0", "block-server-2"):
+        cluster.terminate(name)
+    for name in ("block-server-0", "manager-0", "node-0"):
         cluster.start(name)
     return cluster
 

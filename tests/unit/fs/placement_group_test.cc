@@ -656,7 +656,6 @@ TEST_F(SwapWithFilesTest, FilesSurviveAStartWithAnOutdatedRegionTable) {
   EXPECT_EQ(count_lost_files_after_repair(), 0);
 }
 
-// An open bug: only a shard of an unknown region shows that the table is outdated.
 TEST_F(SwapWithFilesTest, ShardsSurviveAStartWithARegionTableThatLacksOnlyMoves) {
   simulator_.get_config().max_data_shards = 2;
   start_cluster(1, 3);
@@ -669,7 +668,7 @@ TEST_F(SwapWithFilesTest, ShardsSurviveAStartWithARegionTableThatLacksOnlyMoves)
   for (const DiskId disk : {3, 4, 5}) ASSERT_OK(remove_disk(disk));
   swap_disks(group);
   swap_disks(group);
-  EXPECT_NONFATAL_FAILURE(run_repair(), "has a wrong checksum or identity");
+  EXPECT_EQ(count_lost_files_after_repair(), 0);
 }
 
 TEST_F(SwapWithFilesTest, RecordsAreRecoveredWhenTheDisksOfTheirShardsReturn) {
@@ -847,15 +846,21 @@ TEST_F(EvacuationTest, RepairWithAZeroedSourceEndsTheWaitWithAReport) {
 }
 
 // Disk 0 is rolled back, and serves with the outdated disk 1. Only the stopped disk 2 has the proof.
+// The rollback undoes no stamp, so that proof is in the boot history.
 class MovedRollbackTest : public PlacementGroupTest {
  protected:
   void SetUp() override {
     start_cluster(1, 3);
+    simulator_.run_for(1s);
+    const uint64_t stamp_count = simulator_.get_counter_total("disk_stamp_count");
     servers_[1]->crash();
     const SimulatedDisk::Snapshot snapshot = disks_[0]->take_snapshot();
-    restart_cluster({0, 2});
-    expect_files();
+    for (int count = 0; count < 5; ++count) {
+      add_file();
+      simulator_.run_for(200ms);
+    }
     nodes_.back().shut_down();
+    ASSERT_EQ(simulator_.get_counter_total("disk_stamp_count"), stamp_count);
     for (const DiskId disk : {0, 2}) servers_[disk]->crash(CrashKind::kPowerLoss);
     disks_[0]->restore_snapshot(snapshot);
     restart_cluster({0, 1});
@@ -1132,9 +1137,16 @@ TEST_F(RecordLossTest, BlockServerReportsItsLostDiskTableUntilItHasFetchedIt) {
     simulator_.run_for(30s);
     return simulator_.run(block::fetch_disk_table_from(environment, rpc, table.entries[2].address));
   };
-  servers_[2]->restart();
+  // The block servers start only after a manager's verdict, but reach no peer and so elect no leader.
+  SimulatedNetwork& network = simulator_.get_network();
+  for (size_t first = 0; first < servers_.size(); ++first) {
+    for (size_t second = 0; second < first; ++second)
+      network.partition(servers_[first]->get_host(), servers_[second]->get_host());
+  }
+  start_processes(table);
   EXPECT_ERROR(ENODATA, fetch_table());
-  servers_[1]->restart();
+  for (SimulatedProcess* manager : cluster_->managers) manager->crash();
+  network.heal(servers_[1]->get_host(), servers_[2]->get_host());
   EXPECT_OK(fetch_table());
 }
 

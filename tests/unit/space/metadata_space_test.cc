@@ -102,8 +102,16 @@ class FullDiskCatchUpTest : public MetadataSpaceTest {
   void restart_without_last_disk() {
     for (const auto& member : fixture_.get_members()) member->get_process().crash();
     for (const DiskId disk : {1, 2}) fixture_.get_block_server(disk).crash();
-    for (const DiskId disk : {0, 1}) fixture_.get_block_server(disk).restart();
+    // Disk 0 was down, so it starts only after disk 2 has reported its stamp. That disk reaches no peer.
+    for (const DiskId disk : {0, 1})
+      simulator_.get_network().partition(fixture_.get_block_server(disk).get_host(),
+                                         fixture_.get_block_server(2).get_host());
+    for (const DiskId disk : {0, 1, 2}) fixture_.get_block_server(disk).restart();
     for (const auto& member : fixture_.get_members()) member->get_process().restart();
+    // Its check of the settings takes 2 s.
+    simulator_.run_for(3s);
+    fixture_.get_block_server(2).crash();
+    simulator_.get_network().heal_all();
     simulator_.run_for(60s);
   }
 

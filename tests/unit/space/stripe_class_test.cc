@@ -114,12 +114,22 @@ TEST_P(StripeClassTest, CompactsSparseRegionsWithinTheirClass) {
   for (int count = 0; count < 8; ++count) {
     for (const uint64_t size : kClassWriteSizes) {
       const StoredData stored = cluster.write(0, size);
-      ASSERT_EQ(stored.extents.size(), 1);
-      std::vector<StoredData> freed;
-      for (uint64_t offset = kKiB; offset + 7 * kKiB < size; offset += 8 * kKiB)
-        freed.push_back(get_part(stored, offset, 7 * kKiB));
-      cluster.free(0, freed);
-      kept.push_back(get_part(stored, 0, kKiB));
+      // The pieces of a write can be in different regions.
+      StoredData& kept_parts = kept.emplace_back();
+      std::string kept_bytes;
+      uint64_t extent_offset = 0;
+      for (const Extent& extent : stored.extents) {
+        const StoredData piece{{extent}, stored.data.get_slice(extent_offset, extent.length)};
+        extent_offset += extent.length;
+        std::vector<StoredData> freed;
+        for (uint64_t offset = kKiB; offset + 7 * kKiB < extent.length; offset += 8 * kKiB)
+          freed.push_back(get_part(piece, offset, 7 * kKiB));
+        cluster.free(0, freed);
+        const StoredData part = get_part(piece, 0, std::min<uint64_t>(kKiB, extent.length));
+        kept_parts.extents.push_back(part.extents.front());
+        kept_bytes += part.data.get_view();
+      }
+      kept_parts.data = Buffer::copy_from(kept_bytes);
     }
   }
   cluster.release_all_regions();

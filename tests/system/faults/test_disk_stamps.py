@@ -1,0 +1,131 @@
+"""Starts on outdated disk images, and on the disks of an earlier cluster of the same name."""
+
+import os
+import shutil
+import subprocess
+import time
+
+from damage_support import get_report
+from disk_format_support import extract_image
+from harness import MIB, make_command, run_gyrefs, wait_until
+from make_format_image import describe_tree
+from rollback_support import start_and_wait_for_leader
+
+# The leader has issued the stamps of a new term, and the disks have stored them, within this time.
+STAMP_SECONDS = 2
+
+
+def make_small_cluster(make_cluster, block_server_count):
+    cluster = make_cluster(nodes=1, block_servers=block_server_count, managers=1, fault_tolerance=1,
+                           disk_size="64MiB")
+    return cluster, [f"block-server-{index}" for index in range(block_server_count)]
+
+
+def copy_disk(cluster, name):
+    shutil.copy(cluster.get_disk_path(name), cluster.get_disk_path(name).with_suffix(".image"))
+
+
+def swap_disk_with_copy(cluster, name):
+    path = cluster.get_disk_path(name)
+    previous_path = path.rename(path.with_suffix(".previous"))
+    path.with_suffix(".image").rename(path)
+    previous_path.rename(path.with_suffix(".image"))
+
+
+def start_processes(cluster, names):
+    for name in names:
+        cluster.start(name)
+
+
+def wait_for_disk_state(cluster, names, expected_state):
+    def list_names():
+        return [disk["name"] for disk in get_report(cluster)["disks"] if disk["state"] == expected_state]
+
+    wait_until(lambda: list_names() == names, timeout=40)
+
+
+def expect_foreign_disk_refusal(cluster, name):
+    result = subprocess.run(make_command("block-server", cluster.config_path, name), capture_output=True,
+                            text=True, timeout=30)
+    assert result.returncode == 1
+    assert "belongs to another cluster" in result.stderr
+
+
+def test_files_survive_a_start_on_outdated_disk_images(make_cluster):
+    cluster, server_names = make_small_cluster(make_cluster, 6)
+    names, outdated_names = [*server_names, "manager-0"], server_names[:-1]
+    (cluster.mounts[0] / "earlier").write_bytes(os.urandom(MIB))
+    cluster.down()
+    for name in outdated_names:
+        copy_disk(cluster, name)
+    start_and_wait_for_leader(cluster, [*names, "node-0"])
+    expected_files = {cluster.mounts[0] / str(index): os.urandom(MIB) for index in range(8)}
+    for path, data in expected_files.items():
+        path.write_bytes(data)
+    cluster.kill_all()
+    for name in outdated_names:
+        swap_disk_with_copy(cluster, name)
+    start_processes(cluster, names)
+    wait_for_disk_state(cluster, outdated_names, "outdated")
+    # A leader would recover its predecessor in this interval.
+    time.sleep(8)
+    cluster.down()
+    for name in outdated_names:
+        swap_disk_with_copy(cluster, name)
+    start_and_wait_for_leader(cluster, [*names, "node-0"])
+    assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []
+
+
+def test_rollback_beside_a_disk_that_was_down_returns_no_old_contents(make_cluster):
+    cluster, (restored_name, down_name, current_name) = make_small_cluster(make_cluster, 3)
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"old")
+    cluster.terminate(down_name)
+    wait_for_disk_state(cluster, [down_name], "down")
+    time.sleep(STAMP_SECONDS)
+    cluster.down()
+    copy_disk(cluster, restored_name)
+    start_processes(cluster, [restored_name, current_name, "manager-0", "node-0"])
+    path.write_bytes(b"new")
+    cluster.down()
+    swap_disk_with_copy(cluster, restored_name)
+    start_processes(cluster, [restored_name, down_name, "manager-0"])
+    wait_for_disk_state(cluster, [down_name], "unconfirmed")
+    start_processes(cluster, [current_name, "node-0"])
+    assert path.read_bytes() == b"new"
+    wait_until(lambda: get_report(cluster)["health"] == "healthy")
+
+
+def test_disk_that_runs_during_the_first_start_after_a_format_is_never_accepted(make_cluster):
+    cluster, (*formatted_names, earlier_name) = make_small_cluster(make_cluster, 3)
+    (cluster.mounts[0] / "earlier").write_bytes(b"earlier")
+    time.sleep(STAMP_SECONDS)
+    cluster.kill("node-0", "manager-0", *formatted_names)
+    for name in formatted_names:
+        run_gyrefs("format", cluster.config_path, name, "--force")
+    start_processes(cluster, [*formatted_names, "manager-0"])
+    wait_for_disk_state(cluster, formatted_names, "outdated")
+    # The manager has learned the instance id of the earlier cluster, and passes it on to the new one.
+    cluster.terminate(earlier_name)
+    cluster.start("node-0")
+    (cluster.mounts[0] / "later").write_bytes(b"later")
+    expect_foreign_disk_refusal(cluster, earlier_name)
+    assert os.listdir(cluster.mounts[0]) == ["later"]
+    cluster.expects_clean_fsck = False
+
+
+def test_disk_without_an_instance_id_and_a_stamp_is_refused_after_the_upgrade(make_cluster):
+    """Every cluster that format 3 has started has the instance id 0, so this disk could be of any of them."""
+    cluster = make_cluster(start=False)
+    expected_files = extract_image(cluster, 3)
+    name = "block-server-0"
+    copy_disk(cluster, name)
+    cluster.up(nodes=1, address_generation=1)
+    wait_until(lambda: get_report(cluster)["health"] == "healthy")
+    time.sleep(STAMP_SECONDS)
+    cluster.terminate(name)
+    swap_disk_with_copy(cluster, name)
+    expect_foreign_disk_refusal(cluster, name)
+    assert describe_tree(cluster.mounts[0]) == expected_files
+    swap_disk_with_copy(cluster, name)
+    cluster.start(name)
