@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from commands import BUILD_DIRECTORY, BenchmarkError, run_command
+from open_storm import Job, measure_open_storm
 
 # As in metanode_benchmark.cc.
 EXTENT_SIZE = 1_000_003
@@ -92,6 +93,11 @@ def measure_extending_writes(cluster: LocalCluster) -> None:
     writes = report["latencies"]["write"]
     print(f"extending writes: {writes['count'] / report['checkpoint_seconds']:.0f}/s, "
           f"p50 {writes['p50_ms']} ms, p99 {writes['p99_ms']} ms")
+
+
+def measure_opens(cluster: LocalCluster) -> None:
+    options = cluster.options
+    measure_open_storm(Job(cluster.mounts, options.ranks_per_mount, options.steps, options.write_size))
 
 
 def write_throttled(paths: list[Path], ranks: range, start_time: float) -> None:
@@ -175,7 +181,8 @@ def measure_metanode(cluster: LocalCluster) -> None:
 
 
 CASES = {"idle": measure_idle_nodes, "checkpoint": measure_checkpoints, "append": measure_appends,
-         "extend": measure_extending_writes, "stat": measure_stat, "metanode": measure_metanode}
+         "extend": measure_extending_writes, "open": measure_opens, "stat": measure_stat,
+         "metanode": measure_metanode}
 
 
 def parse_options() -> argparse.Namespace:
@@ -189,6 +196,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a tuning key")
     parser.add_argument("--checkpoint-size", default="6GiB")
     parser.add_argument("--mount-counts", type=int, nargs="+", default=[700, 16, 64, 700])
+    parser.add_argument("--ranks-per-mount", type=int, default=24, help="open case: threads on each mount")
+    parser.add_argument("--steps", type=int, default=4, help="open case: writes and appends of each rank")
+    parser.add_argument("--write-size", type=int, default=4096, help="open case: bytes of each write")
     parser.add_argument("--writers", type=int, default=700, help="metanode case: protocol-level writers")
     parser.add_argument("--extents", type=int, default=3_000_000, help="metanode case: extents of 1 MB")
     parser.add_argument("--batch-size", type=int, default=200, help="metanode case: extents in one batch")

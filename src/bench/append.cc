@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/fmt/fmt.h>
 
-#include <numeric>
-
 namespace gyrefs::bench {
 namespace {
 
@@ -28,9 +26,9 @@ class AppendWorker {
     return log.close();
   }
 
-  // The first and the last rank read the log, so that each record is read on another mount.
+  // Does nothing if `record_counts` is empty.
   Status verify_log(const std::vector<uint64_t>& record_counts) const {
-    if (worker_.get_rank() != 0 && worker_.get_rank() != format_.rank_count - 1) return {};
+    if (record_counts.empty()) return {};
     ASSIGN_OR_RETURN(File log, File::open(path_, O_RDONLY));
     return LogReader(std::move(log), format_).verify_complete(record_counts);
   }
@@ -55,10 +53,14 @@ Worker::TaskTable make_append_tasks(Worker& worker, const Json& workload) {
 Result<Report> run_tasks(Coordinator& coordinator) {
   RETURN_IF_ERROR(coordinator.run_task("remove_log"));
   ASSIGN_OR_RETURN(const TaskResult result, coordinator.run_task("append_records", {"Records appended"}));
-  RETURN_IF_ERROR(coordinator.run_task("verify_log", {}, result.progress));
+  // The first and the last rank read the log, so that each record is read on another mount.
+  const auto get_record_counts = [&](uint64_t rank) {
+    return rank == 0 || rank == result.progress.size() - 1 ? Json(result.progress) : Json::array();
+  };
+  RETURN_IF_ERROR(coordinator.run_task("verify_log", {}, get_record_counts));
   if (coordinator.get_wrong_results().empty()) RETURN_IF_ERROR(coordinator.run_task("remove_log"));
 
-  const uint64_t record_count = std::accumulate(result.progress.begin(), result.progress.end(), uint64_t{0});
+  const uint64_t record_count = result.total_progress;
   const double rate = record_count / result.elapsed_seconds;
   return Report{
       .values = {{"record_count", record_count},

@@ -1,15 +1,19 @@
 #include "bench/benchmark.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/fmt/fmt.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
 
 #include "bench/file.h"
+#include "bench/relay.h"
 
 namespace gyrefs::bench {
 namespace {
@@ -32,7 +36,7 @@ Status catch_protocol_errors(const std::function<Status()>& action) {
   }
 }
 
-// The forked workers of this invocation. Destruction kills those that remain.
+// The forked workers and relays of this invocation. Destruction kills those that remain.
 class WorkerProcesses {
  public:
   WorkerProcesses(const Benchmark& benchmark, const RunOptions& options, Address coordinator_address)
@@ -43,28 +47,39 @@ class WorkerProcesses {
   }
 
   Status start_ranks() {
-    for (uint64_t index = 0; index < options_.get_local_rank_count(); ++index) {
-      RETURN_IF_ERROR(
-          start_worker(options_.first_rank + index, options_.mounts[index / options_.ranks_per_mount]));
+    uint64_t first_rank = options_.first_rank;
+    for (const std::filesystem::path& mount : options_.mounts) {
+      RETURN_IF_ERROR(start_group(first_rank, options_.ranks_per_mount, mount));
+      first_rank += options_.ranks_per_mount;
     }
     return {};
   }
 
-  Status start_worker(uint64_t rank, const std::filesystem::path& mount) {
-    const pid_t pid = ::fork();
-    if (pid < 0)
-      return make_error(EAGAIN, fmt::format("cannot fork rank {}: {}", rank, std::strerror(errno)));
-    if (pid == 0) {
-      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-      const Status status = catch_protocol_errors([&] { return run_worker(rank, mount); });
-      // The coordinator prints errors itself. Elsewhere, one rank prints them for its invocation.
-      if (!status.ok() && rank != 0 && rank == options_.first_rank) {
-        fmt::print(stderr, "{}\n", std::string(status.message()));
-      }
-      ::_exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+  // Starts the workers of `rank_count` ranks on `mount`, and their relay.
+  Status start_group(uint64_t first_rank, uint64_t rank_count, const std::filesystem::path& mount) {
+    std::vector<int> relay_descriptors;
+    const auto close_relay_descriptors = [&] { std::ranges::for_each(relay_descriptors, ::close); };
+    const absl::Cleanup close_in_parent = close_relay_descriptors;
+    while (relay_descriptors.size() < std::min(rank_count, options_.max_processes_per_mount)) {
+      std::array<int, 2> descriptors{};
+      if (::socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()) != 0)
+        return make_start_error("create a socket");
+      const absl::Cleanup close_worker_descriptor = [&] { ::close(descriptors[1]); };
+      relay_descriptors.push_back(descriptors[0]);
+      RETURN_IF_ERROR(start_process([&] {
+        close_relay_descriptors();
+        return Worker(std::move(Channel::adopt_sockets({descriptors[1]}).front()), mount)
+            .run(benchmark_.make_tasks);
+      }));
     }
-    pids_.push_back(pid);
-    return {};
+    const Greeting greeting{first_rank, first_rank + rank_count, make_signature(benchmark_, options_)};
+    return start_process([&] {
+      Status status = catch_protocol_errors([&] { return run_relay(greeting, relay_descriptors); });
+      // The coordinator prints errors itself. Elsewhere, one relay prints them for its invocation.
+      if (!status.ok() && first_rank != 0 && first_rank == options_.first_rank)
+        fmt::print(stderr, "{}\n", std::string(status.message()));
+      return status;
+    });
   }
 
   Status wait_for_exit() {
@@ -73,14 +88,34 @@ class WorkerProcesses {
       int wait_status = 0;
       if (::waitpid(pid, &wait_status, 0) < 0 || wait_status != 0) ++failure_count;
     }
-    return failure_count == 0 ? Status() : make_error(EIO, fmt::format("{} ranks failed", failure_count));
+    return failure_count == 0
+               ? Status()
+               : make_error(EIO, fmt::format("{} processes of the benchmark failed", failure_count));
   }
 
  private:
-  Status run_worker(uint64_t rank, const std::filesystem::path& mount) const {
+  Status make_start_error(std::string_view action) const {
+    const int error_number = errno;
+    return make_error(error_number,
+                      fmt::format("cannot {} after {} processes: {}; lower --processes-per-mount", action,
+                                  pids_.size(), std::strerror(error_number)));
+  }
+
+  Status start_process(const std::function<Status()>& run_process) {
+    const pid_t pid = ::fork();
+    if (pid < 0) return make_start_error("fork");
+    if (pid == 0) {
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+      ::_exit(catch_protocol_errors(run_process).ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+    }
+    pids_.push_back(pid);
+    return {};
+  }
+
+  Status run_relay(const Greeting& greeting, const std::vector<int>& worker_descriptors) const {
     ASSIGN_OR_RETURN(Channel channel, Channel::connect(coordinator_address_, kJoinTimeout));
-    const Json greeting = {{"rank", rank}, {"signature", make_signature(benchmark_, options_)}};
-    return Worker(std::move(channel), rank, mount).run(greeting, benchmark_.make_tasks);
+    RETURN_IF_ERROR(channel.send(greeting));
+    return Relay(std::move(channel), Channel::adopt_sockets(worker_descriptors), greeting.first_rank).run();
   }
 
   const Benchmark& benchmark_;
@@ -88,6 +123,17 @@ class WorkerProcesses {
   Address coordinator_address_;
   std::vector<pid_t> pids_;
 };
+
+// A failed fork would come only after every other program of the machine has run out of process ids too.
+Status check_process_count(const RunOptions& options) {
+  const uint64_t process_count = options.mounts.size() * (options.get_processes_per_mount() + 1);
+  uint64_t process_limit = 0;
+  if (!(std::ifstream("/proc/sys/kernel/pid_max") >> process_limit) || process_count < process_limit)
+    return {};
+  return make_error(EINVAL, fmt::format("this invocation needs {} processes, but kernel.pid_max is {}; raise "
+                                        "that, use more machines, or lower --processes-per-mount",
+                                        process_count, process_limit));
+}
 
 Status validate_options(const RunOptions& options) {
   const uint64_t end_rank = options.first_rank + options.get_local_rank_count();
@@ -101,7 +147,7 @@ Status validate_options(const RunOptions& options) {
     return make_error(EINVAL, "--coordinator is required when other invocations run some of the ranks");
   }
   for (const std::filesystem::path& mount : options.mounts) RETURN_IF_ERROR(File::open(mount, O_DIRECTORY));
-  return {};
+  return check_process_count(options);
 }
 
 void print_text(const Report& report, const Json& latencies, const std::vector<std::string>& wrong_results) {
@@ -150,7 +196,7 @@ Status run_coordinator(const Benchmark& benchmark, const RunOptions& options) {
   ASSIGN_OR_RETURN(ChannelListener listener, ChannelListener::listen(options.coordinator_address));
   WorkerProcesses processes(benchmark, options, listener.get_address());
   RETURN_IF_ERROR(processes.start_ranks());
-  if (benchmark.has_monitor) RETURN_IF_ERROR(processes.start_worker(rank_count, options.mounts.back()));
+  if (benchmark.has_monitor) RETURN_IF_ERROR(processes.start_group(rank_count, 1, options.mounts.back()));
 
   Coordinator coordinator(rank_count);
   const Status outcome = catch_protocol_errors([&]() -> Status {

@@ -8,6 +8,8 @@ namespace gyrefs::bench {
 struct RunOptions {
   std::vector<std::filesystem::path> mounts;
   uint64_t ranks_per_mount = 1;
+  // With fewer than ranks_per_mount, each process runs its ranks one after another.
+  uint64_t max_processes_per_mount = UINT64_MAX;
   // The invocation with rank 0 is the coordinator, and decides the workload.
   uint64_t first_rank = 0;
   // The sum over all invocations. 0 means that this is the only one.
@@ -15,6 +17,7 @@ struct RunOptions {
   Address coordinator_address{"127.0.0.1", 0};
   bool prints_json = false;
 
+  uint64_t get_processes_per_mount() const { return std::min(ranks_per_mount, max_processes_per_mount); }
   uint64_t get_local_rank_count() const { return mounts.size() * ranks_per_mount; }
   uint64_t get_total_rank_count() const { return rank_count == 0 ? get_local_rank_count() : rank_count; }
 };

@@ -4,6 +4,7 @@
 #include <spdlog/fmt/fmt.h>
 
 #include <boost/asio/connect.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
@@ -29,12 +30,19 @@ Status make_socket_error(std::string_view action, const boost::system::error_cod
   return make_error(ECONNRESET, fmt::format("{}: {}", action, error.message()));
 }
 
+void set_connection_options(tcp::socket& socket) {
+  socket.set_option(tcp::no_delay(true));
+  socket.set_option(tcp::socket::keep_alive(true));
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
+    ::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &kKeepAliveSeconds, sizeof(kKeepAliveSeconds));
+}
+
 }  // namespace
 
 // The context is not global, because ranks are forked and must not share an epoll instance.
 struct Channel::Socket {
   std::shared_ptr<asio::io_context> context;
-  tcp::socket stream{*context};
+  asio::generic::stream_protocol::socket stream{*context};
 };
 
 struct ChannelListener::Acceptor {
@@ -42,13 +50,7 @@ struct ChannelListener::Acceptor {
   tcp::acceptor socket{*context};
 };
 
-Channel::Channel(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {
-  socket_->stream.set_option(tcp::no_delay(true));
-  socket_->stream.set_option(tcp::socket::keep_alive(true));
-  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
-    ::setsockopt(get_descriptor(), IPPROTO_TCP, option, &kKeepAliveSeconds, sizeof(kKeepAliveSeconds));
-  }
-}
+Channel::Channel(std::unique_ptr<Socket> socket) : socket_(std::move(socket)) {}
 Channel::Channel(Channel&&) noexcept = default;
 Channel& Channel::operator=(Channel&&) noexcept = default;
 Channel::~Channel() = default;
@@ -58,8 +60,11 @@ Result<Channel> Channel::connect(const Address& address, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
     try {
-      asio::connect(socket->stream,
+      tcp::socket stream(*socket->context);
+      asio::connect(stream,
                     tcp::resolver(*socket->context).resolve(address.host, std::to_string(address.port)));
+      set_connection_options(stream);
+      socket->stream = std::move(stream);
       return Channel(std::move(socket));
     } catch (const boost::system::system_error& error) {
       if (error.code() != asio::error::connection_refused || std::chrono::steady_clock::now() > deadline) {
@@ -68,6 +73,17 @@ Result<Channel> Channel::connect(const Address& address, Duration timeout) {
     }
     std::this_thread::sleep_for(kConnectRetryInterval);
   }
+}
+
+std::vector<Channel> Channel::adopt_sockets(const std::vector<int>& descriptors) {
+  const auto context = std::make_shared<asio::io_context>();
+  std::vector<Channel> channels;
+  for (const int descriptor : descriptors) {
+    std::unique_ptr<Socket> socket(new Socket{context});
+    socket->stream.assign({AF_UNIX, 0}, descriptor);
+    channels.push_back(Channel(std::move(socket)));
+  }
+  return channels;
 }
 
 Status Channel::send(const Json& message) {
@@ -124,7 +140,9 @@ Result<Channel> ChannelListener::accept(Duration timeout) {
   }
   std::unique_ptr<Channel::Socket> socket(new Channel::Socket{acceptor_->context});
   try {
-    acceptor_->socket.accept(socket->stream);
+    tcp::socket stream = acceptor_->socket.accept();
+    set_connection_options(stream);
+    socket->stream = std::move(stream);
     return Channel(std::move(socket));
   } catch (const boost::system::system_error& error) {
     return make_socket_error("accept failed", error.code());

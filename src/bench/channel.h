@@ -10,11 +10,13 @@ namespace gyrefs::bench {
 
 using Json = nlohmann::json;
 
-// A blocking TCP connection that carries JSON objects.
+// A blocking connection that carries JSON objects.
 class Channel {
  public:
   // Retries until `timeout`, because the coordinator may start later.
   static Result<Channel> connect(const Address& address, Duration timeout);
+  // Takes ownership of the Unix stream sockets `descriptors`.
+  static std::vector<Channel> adopt_sockets(const std::vector<int>& descriptors);
   Channel(Channel&&) noexcept;
   Channel& operator=(Channel&&) noexcept;
   ~Channel();

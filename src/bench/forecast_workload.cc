@@ -8,6 +8,9 @@ namespace {
 // Not a multiple of any sector size.
 constexpr uint64_t kHeaderSize = 1000;
 
+// Bounds the work to find a region, which would otherwise grow with the number of ranks.
+constexpr uint64_t kOffsetSampleInterval = 256;
+
 // Each use of the seed has its own pseudo-random sequence.
 enum class Sequence : uint8_t { kRegionSize, kStraggler, kTerrain, kHeader, kRegion };
 
@@ -21,8 +24,11 @@ ForecastLayout::ForecastLayout(const ForecastWorkload& workload, const std::file
     : workload_(workload), directory_(mount / fmt::format("forecast-{}", workload.seed)) {
   total_size_ = get_header_range().end;
   do {
-    for (uint64_t rank = 0; rank < workload_.rank_count; ++rank)
-      total_size_ += get_region_size(step_count_, rank);
+    for (uint64_t rank = 0; rank < workload_.rank_count; ++rank) {
+      const uint64_t index = step_count_ * workload_.rank_count + rank;
+      if (index % kOffsetSampleInterval == 0) sampled_offsets_.push_back(total_size_);
+      total_size_ += get_region_size(index);
+    }
     ++step_count_;
   } while (total_size_ < workload_.checkpoint_size);
 }
@@ -44,14 +50,12 @@ Range ForecastLayout::get_header_range() const { return {0, align_size(kHeaderSi
 
 std::vector<Range> ForecastLayout::get_regions(uint64_t rank) const {
   std::vector<Range> regions;
-  uint64_t offset = workload_.has_file_per_rank && rank != 0 ? 0 : get_header_range().end;
+  uint64_t offset = rank == 0 ? get_header_range().end : 0;
   for (uint64_t step = 0; step < step_count_; ++step) {
-    for (uint64_t writer_rank = 0; writer_rank < workload_.rank_count; ++writer_rank) {
-      if (workload_.has_file_per_rank && writer_rank != rank) continue;
-      const uint64_t size = get_region_size(step, writer_rank);
-      if (writer_rank == rank) regions.push_back({offset, offset + size});
-      offset += size;
-    }
+    const uint64_t index = step * workload_.rank_count + rank;
+    if (!workload_.has_file_per_rank) offset = get_shared_offset(index);
+    regions.push_back({offset, offset + get_region_size(index)});
+    offset = regions.back().end;
   }
   return regions;
 }
@@ -76,9 +80,15 @@ uint64_t ForecastLayout::align_size(uint64_t size) const {
   return divide_rounding_up(size, workload_.alignment) * workload_.alignment;
 }
 
-uint64_t ForecastLayout::get_region_size(uint64_t step, uint64_t rank) const {
-  const uint64_t value =
-      get_random_value(workload_.seed, Sequence::kRegionSize, step * workload_.rank_count + rank);
+uint64_t ForecastLayout::get_shared_offset(uint64_t index) const {
+  uint64_t offset = sampled_offsets_[index / kOffsetSampleInterval];
+  for (uint64_t previous = index - index % kOffsetSampleInterval; previous < index; ++previous)
+    offset += get_region_size(previous);
+  return offset;
+}
+
+uint64_t ForecastLayout::get_region_size(uint64_t index) const {
+  const uint64_t value = get_random_value(workload_.seed, Sequence::kRegionSize, index);
   return align_size(workload_.min_region_size +
                     value % (workload_.max_region_size - workload_.min_region_size + 1));
 }

@@ -1,39 +1,38 @@
 #include "bench/worker.h"
 
+#include "bench/messages.h"
+
 namespace gyrefs::bench {
-namespace {
 
-constexpr Duration kReportInterval = 500ms;
-
-}  // namespace
-
-Status Worker::run(const Json& greeting, const TaskFactory& make_tasks) {
-  RETURN_IF_ERROR(channel_.send(greeting));
-  TaskTable tasks;
+Status Worker::run(const TaskFactory& make_tasks) {
   while (true) {
-    ASSIGN_OR_RETURN(const Json command, channel_.receive());
-    // A stop request has no task. It has had its effect by making the channel readable.
-    if (!command.contains("task")) continue;
-    const std::string task_name = command.at("task");
-    const Json& argument = command.at("argument");
-    if (task_name == kExitTask)
-      return argument.is_null() ? Status() : make_error(EIO, argument.get<std::string>());
-
-    progress_ = 0;
-    next_report_time_ = Clock::now() + kReportInterval;
-    Json reply = {{"is_final", true}};
-    if (task_name == kSetUpTask) {
-      tasks = make_tasks(*this, argument);
-    } else if (task_name == kReportLatenciesTask) {
-      task_value_ = latencies_;
-    } else if (const Status status = tasks.at(task_name)(argument); !status.ok()) {
-      reply["error_number"] = get_error_number(status);
-      reply["error"] = std::string(status.message());
+    ASSIGN_OR_RETURN(const Json message, channel_.receive());
+    const auto command = message.get<Command>();
+    if (command.task == Command::kExitTask) return command.get_exit_status();
+    // A stop request has had its effect by making the channel readable.
+    if (command.task == Command::kStopTask) continue;
+    for (const auto& [rank, argument] : command.arguments) {
+      rank_ = rank;
+      progress_ = 0;
+      next_report_time_ = Clock::now() + kReportInterval;
+      const Status status = run_task(command.task, argument, make_tasks);
+      RankResult result{
+          .rank = rank, .progress = progress_, .is_final = true, .value = std::exchange(task_value_, {})};
+      if (!status.ok()) result.set_error(status);
+      RETURN_IF_ERROR(channel_.send(result));
     }
-    reply["progress"] = progress_;
-    reply["value"] = std::exchange(task_value_, {});
-    RETURN_IF_ERROR(channel_.send(reply));
   }
+}
+
+Status Worker::run_task(const std::string& name, const Json& argument, const TaskFactory& make_tasks) {
+  if (name == kSetUpTask) {
+    if (tasks_.empty()) tasks_ = make_tasks(*this, argument);
+  } else if (name == kReportLatenciesTask) {
+    task_value_ = std::exchange(latencies_, {});
+  } else {
+    return tasks_.at(name)(argument);
+  }
+  return {};
 }
 
 void Worker::add_progress(uint64_t count) {
@@ -42,7 +41,7 @@ void Worker::add_progress(uint64_t count) {
   if (now < next_report_time_) return;
   next_report_time_ = now + kReportInterval;
   // The final reply detects a lost connection.
-  channel_.send({{"progress", progress_}}).IgnoreError();
+  channel_.send(RankResult{.rank = rank_, .progress = progress_}).IgnoreError();
 }
 
 bool Worker::wait_for_stop_request(Duration timeout) {

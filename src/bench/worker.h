@@ -12,29 +12,31 @@ using Clock = std::chrono::steady_clock;
 
 // The time that the invocations on different machines wait for each other.
 constexpr Duration kJoinTimeout = 120s;
+// Of the progress of a running task.
+constexpr Duration kReportInterval = 500ms;
 
 // Microseconds, by operation name.
 using LatencySamples = std::map<std::string, std::vector<uint32_t>>;
 
-// One process of a benchmark: a rank, or the monitor, whose rank equals the rank count. It runs the tasks
-// that the Coordinator names.
+// One process of a benchmark. It runs the tasks that the Coordinator names, for one rank after another. It
+// usually has one rank, or is the monitor, whose rank equals the rank count.
 class Worker {
  public:
   using TaskTable = std::map<std::string, std::function<Status(const Json& argument)>>;
-  // Builds the tasks for the workload that the coordinator sends.
+  // Builds the tasks for the workload that the coordinator sends. All ranks of a Worker share them.
   using TaskFactory = std::function<TaskTable(Worker& worker, const Json& workload)>;
 
   // Handled by the Worker itself.
   static constexpr const char* kSetUpTask = "set_up";
   static constexpr const char* kReportLatenciesTask = "report_latencies";
-  static constexpr const char* kExitTask = "exit";
 
-  Worker(Channel channel, uint64_t rank, std::filesystem::path mount)
-      : channel_(std::move(channel)), rank_(rank), mount_(std::move(mount)) {}
+  Worker(Channel channel, std::filesystem::path mount)
+      : channel_(std::move(channel)), mount_(std::move(mount)) {}
 
-  // Serves the coordinator until it sends kExitTask. Fails if the benchmark does.
-  Status run(const Json& greeting, const TaskFactory& make_tasks);
+  // Serves commands until one ends the benchmark. Fails if the benchmark does.
+  Status run(const TaskFactory& make_tasks);
 
+  // Returns the rank of the current task.
   uint64_t get_rank() const { return rank_; }
   const std::filesystem::path& get_mount() const { return mount_; }
   // Counts bytes or records of the current task.
@@ -55,9 +57,12 @@ class Worker {
   }
 
  private:
+  Status run_task(const std::string& name, const Json& argument, const TaskFactory& make_tasks);
+
   Channel channel_;
-  uint64_t rank_;
+  uint64_t rank_ = 0;
   std::filesystem::path mount_;
+  TaskTable tasks_;
   uint64_t progress_ = 0;
   Json task_value_;
   Clock::time_point next_report_time_;

@@ -50,6 +50,16 @@ def test_forecast_detects_one_wrong_byte(tmp_path, name, offset, message):
     assert (tmp_path / "forecast-5" / name).exists()
 
 
+def test_forecast_has_more_ranks_than_descriptors(tmp_path):
+    command = make_command("bench", "forecast", *[tmp_path] * 20, "--ranks-per-mount=128",
+                           "--processes-per-mount=3", "--terrain-size=0", "--min-region-size=100",
+                           "--max-region-size=1000", "--size=2MiB", "--json")
+    report = json.loads(subprocess.check_output(["prlimit", "--nofile=64", *command]))
+    assert report["verified"]
+    assert report["latencies"]["write"]["count"] == report["step_count"] * 20 * 128
+    assert report["verify_bytes"] == report["checkpoint_bytes"]
+
+
 def test_forecast_fails_on_unrelated_directories(tmp_path_factory):
     directories = [tmp_path_factory.mktemp("unrelated") for _ in range(2)]
     assert "rank 1: open" in get_error_message("bench", "forecast", *directories, *SMALL_CYCLE)
