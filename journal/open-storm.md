@@ -1,0 +1,50 @@
+# The opens at the start of a job
+
+## Problem
+
+All ranks create and open one checkpoint and one log at once. At `d6fd493`, the last open of 192 mounts x 128 ranks took 14 s. There were two serial costs:
+
+- Each node that lost the race to create a file took the directory's attribute token, and confirmed its request under the directory's lock.
+- The ranks of a mount queue for the kernel's directory lock. Each sent a LOOKUP under it, which waited for a size query of all writers.
+
+`gyrefs bench forecast` could not show this at full size, because it sent every rank the outcomes of all ranks, and had one connection for each.
+
+## Creation of an existing name
+
+Since `4d5983f5`, a first attempt gets EEXIST once the entry is durable, without a token or a stored result. A retry must store its failure, or its
+delayed first attempt could create the file later. A prototype of this change alone cut the opens of 256 mounts with a round trip of 3 ms
+from 3.8 s to 0.2 s (one run). The final code was not timed alone.
+
+## Lookup of an open file
+
+The prototypes ran 256 mounts x 32 ranks with that round trip, once each. The last open took 10.6 s without a change.
+
+| Option | Result |
+|---|---|
+| Fetch the committed record | 11.3 s. Each lookup still waits for the metanode and the lock of an append. |
+| A node's concurrent requests share a call | 11.3 s. The lookups are serial. |
+| Reuse the last record without a check | 1.5 s, but it misses a remote `chmod`, which three tests detect. |
+| Return the committed record, cached under the attribute token | Rejected from reading: after a truncation it starts a generation with a size that omits dirty writes, which lowers the kernel's size. |
+| Repeat the kernel's known attributes while that cached record shows no other change | Chosen. Such a reply equals one that the kernel drops, which it may do at any time. Writers already hold the token for the mode. |
+
+`bench/many_nodes.py open --nodes 32 --ranks-per-mount 64` timed the chosen option by itself, on top of `4d5983f5`. The runs alternated on 12 cores of a busy machine, and verified both files.
+
+| Seconds | Without | With |
+|---|---|---|
+| Last open | 2.66, 2.53, 3.12 | 0.74, 0.78, 0.78 |
+| Last close | 3.96, 3.87, 4.20 | 3.14, 3.51, 3.27 |
+
+## The benchmark
+
+A relay process on each mount merges the messages of its ranks, and each rank gets only what it verifies. Threads would have been simpler, but ranks that share
+an address space are another workload. One machine has too few process ids for 89,600 ranks, so `--processes-per-mount` lets a process run several in turn.
+700 x 128 ranks in 700 such processes verified every byte on tmpfs. They have not run with one process each.
+
+## Not done
+
+- The chosen lookup is not merged: it is `patches/lookup-of-an-open-file.patch`, on `3ad2b076`. On `4d5983f5`, it passes the three tests that the prototype fails. Its
+  unit tests and its guard have not been run.
+
+- 192 x 128 and 700 x 24 ranks have not been timed with these changes.
+- With 700 x 24 ranks and four writes of 4 KiB, some opens exceeded 30 s, with the prototypes too. The cause is unknown. One untested lead: each `O_RDWR`
+  open sends the file's metanode two exact queries of its own, which a node could share now that its lookups are no longer serial.
