@@ -42,7 +42,7 @@ an address space are another workload. One machine has too few process ids for 8
 
 ## Not done
 
-- The chosen lookup is not merged: it is `patches/lookup-of-an-open-file.patch`, on `3ad2b076`. On `4d5983f5`, it passes the three tests that the prototype fails. Its
+- The chosen lookup is not merged: it is `patches/lookup-of-an-open-file.patch`, on `fd986d46`. On `4d5983f5`, it passes the three tests that the prototype fails. Its
   unit tests and its guard have not been run.
 
 - 192 x 128 and 700 x 24 ranks have not been timed with these changes.
