@@ -6,6 +6,5 @@ add_gyrefs_library(cli gyrefs_bench gyrefs_fsck gyrefs_fuse gyrefs_manager absl:
                    nlohmann_json::nlohmann_json PkgConfig::prometheus tomlplusplus::tomlplusplus)
 
 add_executable(gyrefs main.cc)
-target_compile_definitions(gyrefs PRIVATE GYREFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(gyrefs PRIVATE gyrefs_cli)
 install(TARGETS gyrefs RUNTIME_DEPENDENCY_SET gyrefs_libraries)

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "base/version.h"
 #include "cli/cluster_task.h"
 #include "cli/command.h"
 #include "cli/mount_helper.h"
@@ -21,7 +22,7 @@ void raise_descriptor_limit() {
 
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("GyreFS, a cluster file system for shared checkpoint files", "gyrefs");
-  app.set_version_flag("--version", "gyrefs " GYREFS_VERSION);
+  app.set_version_flag("--version", "gyrefs " + gyrefs::get_program_version());
   app.require_subcommand(1);
   gyrefs::cli::add_format_command(app);
   gyrefs::cli::add_block_server_command(app);

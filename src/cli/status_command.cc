@@ -46,18 +46,19 @@ void print_summary(const Json& report) {
 }
 
 void print_servers(const Json& report) {
-  std::vector<TableRow> managers{{"MANAGER", "STATE", "ADDRESS", "TOKEN SHARDS"}};
+  std::vector<TableRow> managers{{"MANAGER", "STATE", "ADDRESS", "TOKEN SHARDS", "VERSION"}};
   for (const Json& manager : report["managers"]) {
     managers.push_back({format_text(manager["name"]), format_text(manager["state"]),
-                        format_text(manager["address"]), format_text(manager["token_shard_count"])});
+                        format_text(manager["address"]), format_text(manager["token_shard_count"]),
+                        format_text(manager["version"])});
   }
-  std::vector<TableRow> disks{
-      {"BLOCK SERVER", "STATE", "ADDRESS", "FAILURE GROUP", "USED", "SIZE", "METADATA", "METADATA SIZE"}};
+  std::vector<TableRow> disks{{"BLOCK SERVER", "STATE", "ADDRESS", "FAILURE GROUP", "USED", "SIZE",
+                               "METADATA", "METADATA SIZE", "VERSION"}};
   for (const Json& disk : report["disks"]) {
     disks.push_back({format_text(disk["name"]), format_text(disk["state"]), format_text(disk["address"]),
                      format_text(disk["failure_group"]), format_bytes(disk["used_bytes"]),
                      format_bytes(disk["capacity_bytes"]), format_bytes(disk["metadata_used_bytes"]),
-                     format_bytes(disk["metadata_capacity_bytes"])});
+                     format_bytes(disk["metadata_capacity_bytes"]), format_text(disk["version"])});
   }
   for (const auto& table : {managers, disks}) {
     print_output("\n");
@@ -69,12 +70,13 @@ void print_nodes(const Json& members) {
   const auto is_node = [](const Json& member) { return member["role"] == "node"; };
   const size_t node_count = std::count_if(members.begin(), members.end(), is_node);
   if (node_count == 0) return;
-  std::vector<TableRow> rows{{"NODE", "STATE", "ADDRESS", "INCARNATION", "LAST RENEWAL", "LEASE LEFT"}};
+  std::vector<TableRow> rows{
+      {"NODE", "STATE", "ADDRESS", "INCARNATION", "LAST RENEWAL", "LEASE LEFT", "VERSION"}};
   for (const Json& member : members) {
     if (!is_node(member) || (node_count > kMaxListedNodeCount && member["state"] == "active")) continue;
     rows.push_back({format_text(member["name"]), format_text(member["state"]), format_text(member["address"]),
                     format_text(member["incarnation"]), format_seconds(member["silence_seconds"]),
-                    format_seconds(member["lease_seconds"])});
+                    format_seconds(member["lease_seconds"]), format_text(member["version"])});
   }
   print_output("\n");
   if (rows.size() > 1) print_table(rows);

@@ -115,7 +115,8 @@ class StatusCollector {
                  {"address", member.address.to_string()},
                  {"state", cluster::kMemberStateNames.at(static_cast<size_t>(member.state))},
                  {"silence_seconds", nullptr},
-                 {"lease_seconds", nullptr}};
+                 {"lease_seconds", nullptr},
+                 {"version", nullptr}};
       const std::string description = view.describe_member(incarnation);
       if (const auto lease = membership_->leases.find(incarnation); lease != membership_->leases.end()) {
         add_lease(description, lease->second, entry);
@@ -130,6 +131,7 @@ class StatusCollector {
     entry["silence_seconds"] = encode_seconds(lease.silence);
     entry["lease_seconds"] = encode_seconds(lease.remaining_time);
     if (!lease.problem.empty()) add_problem(fmt::format("{}: {}", description, lease.problem));
+    if (!lease.program_version.empty()) entry["version"] = lease.program_version;
     if (!lease.expulsion_reason.empty()) {
       entry["state"] = "expelling";
       add_problem(fmt::format("{} is being expelled: {}", description, lease.expulsion_reason));
@@ -143,11 +145,13 @@ class StatusCollector {
   void add_manager(const ManagerConfig& manager) {
     std::string state = running_managers_.contains(manager.name) ? "no_quorum" : "down";
     Json shard_count;
+    Json version;
     // The members are in ascending order, so the newest incarnation determines the state.
     for (const Json& member : report_["members"]) {
       if (member["role"] != "manager" || member["name"] != manager.name) continue;
       const Incarnation incarnation = member["incarnation"];
       state = incarnation == membership_->view.leader ? "leader" : member["state"].get<std::string>();
+      version = member["version"];
       shard_count =
           std::ranges::count(membership_->view.token_shards, incarnation, &cluster::TokenShard::server);
     }
@@ -155,7 +159,8 @@ class StatusCollector {
     report_["managers"].push_back({{"name", manager.name},
                                    {"address", manager.address.to_string()},
                                    {"state", state},
-                                   {"token_shard_count", shard_count}});
+                                   {"token_shard_count", shard_count},
+                                   {"version", version}});
   }
 
   // Returns nullptr if no leader answers.
@@ -210,7 +215,8 @@ class StatusCollector {
            {"used_bytes", has_usage ? Json(space_->disks(disk).used_bytes()) : Json()},
            {"metadata_replica_count", membership_.ok() ? Json(disk_table_.count_replicas(disk)) : Json()},
            {"metadata_capacity_bytes", nullptr},
-           {"metadata_used_bytes", nullptr}});
+           {"metadata_used_bytes", nullptr},
+           {"version", disks_[disk].ok() ? Json(disks_[disk]->program_version()) : Json()}});
       if (!disks_[disk].ok() || survey.is_waiting(disk) || server.is_data_only) continue;
       const proto::MetadataUsage& usage = disks_[disk]->metadata_usage();
       report_["disks"].back()["metadata_capacity_bytes"] = block::get_total_capacity(usage);

@@ -45,7 +45,7 @@ Task<Result<MembershipStatus>> fetch_membership_status(Environment environment, 
   environment.disk_directory.adopt_table(status.view.disk_table);
   for (const auto& lease : reply.leases()) {
     status.leases[lease.incarnation()] = {Duration(lease.silence()), Duration(lease.remaining_time()),
-                                          lease.expulsion_reason(), lease.problem()};
+                                          lease.expulsion_reason(), lease.problem(), lease.program_version()};
   }
   for (const int64_t latency : reply.disk_latencies()) status.disk_latencies.emplace_back(latency);
   status.disk_latencies.resize(status.view.disks.size());

@@ -17,6 +17,8 @@ struct LeaseStatus {
   std::string expulsion_reason;
   // See Membership::set_problem.
   std::string problem;
+  // Empty until the member has renewed its lease with this cluster manager.
+  std::string program_version;
 };
 
 struct MembershipStatus {

@@ -2,6 +2,7 @@
 
 #include "base/guard.h"
 #include "base/timeouts.h"
+#include "base/version.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
 #include "cluster/view_codec.h"
@@ -55,6 +56,7 @@ Task<Status> WaitingDiskService::wait_for_repair() {
 Task<Result<proto::BlockServerStatusReply>> WaitingDiskService::handle_status(
     const proto::BlockServerStatusRequest&, rpc::CallContext&) {
   proto::BlockServerStatusReply reply;
+  reply.set_program_version(get_program_version());
   if (!cause_) co_return reply;
   reply.mutable_wait()->set_cause(*cause_);
   reply.mutable_wait()->set_id(wait_id_);

@@ -50,6 +50,7 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
   }
   const Duration duration =
       leases_.renew_member(incarnation, request.view_epoch(), committer_.get_lease_end());
+  leases_.record_program_version(incarnation, request.program_version());
   for (const Incarnation peer : request.unreachable_peers()) arbiter_.report_unreachable(incarnation, peer);
   leases_.record_problem(incarnation, request.problem());
   if (request.is_waiting_for_kernel()) arbiter_.record_kernel_wait(incarnation);
@@ -137,6 +138,7 @@ Task<Result<proto::FetchClusterViewReply>> LeaderTerm::handle(const proto::Fetch
     entry.set_silence(lease.silence.count());
     entry.set_remaining_time((std::max(lease.end, now) - now).count());
     entry.set_expulsion_reason(lease.expulsion_reason);
+    entry.set_program_version(lease.program_version);
     entry.set_problem(lease.problem);
   }
   for (DiskId disk = 0; disk < view_.disks.size(); ++disk)

@@ -109,6 +109,11 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
   return duration;
 }
 
+void LeaseTable::record_program_version(Incarnation incarnation, const std::string& version) {
+  if (const auto entry = members_.find(incarnation); entry != members_.end())
+    entry->second.program_version = version;
+}
+
 Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch) {
   LeaseState& lease = disk_leases_.at(disk);
   missing_disks_.erase(disk);

@@ -33,6 +33,8 @@ struct MemberLease : LeaseState {
   bool is_superseded = false;
   // Once this is set, renewals are refused, and the member is expelled at the end of its lease.
   std::string expulsion_reason;
+  // From the last renewal.
+  std::string program_version;
   // That of its last renewal. See Membership::set_problem.
   std::string problem;
 };
@@ -66,6 +68,7 @@ class LeaseTable {
   // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`.
   Duration renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end);
   Duration renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch);
+  void record_program_version(Incarnation incarnation, const std::string& version);
 
   // Refuses all later renewals of `incarnation`. `has_lease` is false if its lease is known to have ended.
   void request_expulsion(Incarnation incarnation, std::string reason, bool has_lease = true);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/timeouts.h"
+#include "base/version.h"
 #include "block/lease.h"
 #include "cluster/leader_client.h"
 #include "cluster/membership.h"
@@ -135,6 +136,7 @@ class LeasedMembership final : public Membership {
     request.set_view_epoch(view_.epoch);
     request.set_has_given_up_lease(has_given_up_lease_);
     request.set_is_leaving(is_leaving_);
+    request.set_program_version(get_program_version());
     request.set_max_wait_time(period_.get_max_wait_time(lease_.get_remaining_time()).count());
     for (const Incarnation peer : peers_->get_unreachable_peers()) request.add_unreachable_peers(peer);
     for (const Incarnation peer : std::exchange(stalled_peers_, {})) request.add_stalled_peers(peer);

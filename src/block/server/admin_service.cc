@@ -1,6 +1,7 @@
 #include "block/server/admin_service.h"
 
 #include "base/timeouts.h"
+#include "base/version.h"
 #include "block/server/salvage_service.h"
 
 namespace gyrefs::block {
@@ -60,6 +61,7 @@ AdminService::AdminService(const Environment& environment, rpc::RpcServer& serve
 Task<Result<proto::BlockServerStatusReply>> AdminService::handle_status(
     const proto::BlockServerStatusRequest& /*request*/, rpc::CallContext& /*context*/) {
   proto::BlockServerStatusReply reply;
+  reply.set_program_version(get_program_version());
   reply.set_boot_id(boot_id_);
   reply.set_unreadable_sector_count(count_unreadable_sectors());
   reply.set_is_caught_up(is_caught_up_());

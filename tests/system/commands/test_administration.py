@@ -123,6 +123,19 @@ def test_repair_reports_the_inodes_that_a_wipe_has_lost(make_cluster):
     assert re.search(r"whose inode \d+ is lost", run_gyrefs("fsck", cluster.config_path, "--repair").stdout)
 
 
+def test_status_shows_the_version_of_each_process(cluster):
+    version = run_gyrefs("--version").stdout.split()[1]
+
+    def list_versions():
+        report = get_status(cluster)
+        return [entry["version"] for key in ("managers", "disks", "members") for entry in report[key]]
+
+    # A member reports its version with the first renewal of its lease.
+    wait_until(lambda: set(list_versions()) == {version})
+    lines = run_gyrefs("status", cluster.config_path, check=False).stdout.splitlines()
+    assert {line.split()[0] for line in lines if line.endswith(version)} == set(cluster.pids)
+
+
 def test_status_watch_prints_one_json_line_for_each_report(cluster):
     with subprocess.Popen(make_command("status", cluster.config_path, "--watch", "--json"),
                           stdout=subprocess.PIPE) as process:

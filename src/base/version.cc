@@ -1,0 +1,7 @@
+#include "base/version.h"
+
+namespace gyrefs {
+
+std::string get_program_version() { return GYREFS_VERSION; }
+
+}  // namespace gyrefs
