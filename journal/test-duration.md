@@ -72,3 +72,36 @@ The last change took the coverage of the device path away, because a disk in tmp
 marker `on_device` keeps the forecast, the format tests and some fault tests on a device.
 
 The run takes about 17,000 CPU seconds, which extrapolates to two and a half hours on 2 cores. It was not run there.
+
+## At 1,362 system tests: no build beside them
+
+The builds and clang-tidy ran beside system tests whose leases last a few seconds. A model review inferred that this load causes the
+command's own failures; that was not measured. `scripts/test` now has two phases: all builds and other checks, and then the system tests alone.
+
+One run of d6fd493 took 3,047 s on 32 cores that other work kept at a load of up to 120, which also inflates the CPU times:
+
+| Part | CPU seconds | Elapsed seconds |
+|---|---|---|
+| Builds: release, debug, ASan, TSan | 2,324; 1,028; 3,433; 1,131 | 104; 84; 677; 99 |
+| CTest: release, debug, ASan, TSan | 1,649; 135; 4,914; 42 | 340; 51; 1,210; 12 |
+| Fuzzers with their build; Spin; lint | 1,520; 170; 1,909 | 189; 61; 165 |
+| System tests, 16 at a time: release, debug, ASan, TSan | 5,929; 179; 3,960; 4,464 | 790; 140; 402; 481 |
+
+The sum is 32,800 CPU seconds, or 17 minutes of 32 fully used cores. The assumption that the system tests only wait is wrong: they use 44% of it.
+So scheduling alone cannot reach the goal of 20 minutes, and separate phases are slower than overlapping ones. Repetitions of the same tests had
+to leave the default. The effects of the following changes were not measured separately.
+
+| Change | Reason |
+|---|---|
+| `debug`, `fuzz` and the full `asan` and `tsan` are extended stages, which run before a release | They took 20,800 of the CPU seconds. The price is that a memory error in the simulated code is found later. |
+| New stages `asan-short` and `tsan-short`, with 88 system tests instead of 494 | They keep the code with threads and the FUSE adapter, which the simulator does not run. |
+| `--dist loadgroup`, starting with `posix` and `faults` | By default, xdist assigns batches of neighbouring tests, so one worker can get all long tests of a file. |
+| Spin, lint, the packages and the include check run beside the builds and CTest | They fill the cores during links and the last shards. |
+| Up to 24 system tests at a time instead of 16 | At 16, they used 7 to 10 cores, and no compiler runs beside them now. |
+| `known_issues` is a stage outside the default | Its expected failures are not strict, so they could hardly fail the command. |
+| New stages `package` and `includes` | Both builds had broken unnoticed. `includes` uses `-fsyntax-only`, and omits the tests. |
+
+Not tried: an order by recorded durations, which would need a file that every new test outdates, and a shared cluster for each module of `posix`.
+
+The first guess for the failure of `scripts/package` was the one direct use of `<linux/mount.h>`. Removing it changed nothing, because `<linux/io_uring.h>`
+includes that header too. The two sources that need `<sys/mount.h>` are now outside the unity build.

@@ -27,6 +27,13 @@ build_preset() {
   ninja -C "build/$1" -j "$(get_job_count 1 1000)" "${@:2}"
 }
 
+# Usage: build_protocol_headers PRESET
+build_protocol_headers() {
+  local schemas=(proto/*.proto)
+  schemas=("${schemas[@]%.proto}")
+  build_preset "$1" "${schemas[@]/#proto\//proto_}" >/dev/null
+}
+
 # Usage: run_as_root COMMAND...
 # Mounts need root to raise the kernel's limit on the FUSE request size.
 run_as_root() {
