@@ -7,6 +7,7 @@ from disk_management_support import edit_config, has_contents, select_address, w
 from fault_support import SHORT_LEASE
 from harness import MIB, get_error_message, wait_until
 from replaced_server_support import run_in_background
+from rollback_support import start_and_wait_for_leader
 
 
 def test_leader_that_no_process_reaches_gives_up_its_role(make_cluster):
@@ -23,8 +24,11 @@ def test_leader_that_no_process_reaches_gives_up_its_role(make_cluster):
     term_count = count_terms()
     # manager-1 keeps its old address, which the other processes no longer list.
     edit_config(cluster, cluster.load_config()["manager"][1]["address"], select_address(cluster))
-    for name in server_names:
-        cluster.start(name)
+    # The block servers start their replicas only after a manager that they reach has compared their stamps.
+    cluster.pause("manager-1")
+    start_and_wait_for_leader(cluster, [*server_names, "manager-0"])
+    cluster.kill("manager-0")
+    cluster.resume("manager-1")
     wait_until(lambda: count_terms() > term_count)
     cluster.start("manager-0")
     cluster.start("node-0")
