@@ -1,14 +1,16 @@
 """Zeroed disks beyond fault_tolerance wait for the original disks, or for a repair."""
 
 import os
+import shutil
 import subprocess
 import time
 
 import pytest
 from damage_support import get_report, stop_without_logs
 from disk_management_support import append_server
-from harness import Cluster, get_error_message, make_command, run_gyrefs, wait_until
+from harness import Cluster, get_error_message, make_command, run_gyrefs, wait_until, zero_file
 from repair_waits_support import capture_output
+from rollback_support import start_and_wait_for_leader
 
 SERVER_NAMES = [f"block-server-{index}" for index in range(6)]
 REGION_TABLE_NAMES = [SERVER_NAMES[index] for index in (4, 5, 0)]
@@ -194,3 +196,54 @@ def test_scrub_runs_after_the_repair_of_a_lost_region_table(cluster):
     start_on_zeroed_disks(cluster, SERVER_NAMES)
     run_gyrefs("fsck", cluster.config_path, "--repair")
     subprocess.run(make_command("scrub", cluster.config_path), check=True, timeout=30)
+
+
+def test_current_disk_serves_after_an_incomplete_catch_up_of_a_zeroed_disk(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
+    cluster.expects_clean_fsck = False
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"data")
+    cluster.down()
+    disk_path = cluster.get_disk_path("block-server-0")
+    saved_path = disk_path.rename(disk_path.with_suffix(".saved"))
+    disk_path.touch()
+    os.truncate(disk_path, saved_path.stat().st_size)
+    for name in ("block-server-2", "block-server-0"):
+        cluster.start(name)
+    # block-server-0 could register its boot with block-server-2 in this interval.
+    time.sleep(3)
+    cluster.terminate("block-server-0")
+    saved_path.rename(disk_path)
+    start_and_wait_for_leader(cluster, ("block-server-0", "manager-0"))
+    cluster.start("node-0")
+    assert path.read_bytes() == b"data"
+
+
+def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB")
+    cluster.expects_clean_fsck = False
+    names = [f"block-server-{index}" for index in range(3)]
+    cluster.down()
+    disk_path = cluster.get_disk_path(names[0])
+    previous_path = shutil.copy(disk_path, disk_path.with_suffix(".previous"))
+    run_gyrefs("format", cluster.config_path, "--force")
+    for name in (*names, "manager-0", "node-0"):
+        cluster.start(name)
+    cluster.down()
+    current_path = disk_path.rename(disk_path.with_suffix(".current"))
+    shutil.copy(previous_path, disk_path)
+    zero_file(cluster.get_disk_path(names[1]))
+    cluster.start(names[0])
+    with subprocess.Popen(make_command("block-server", cluster.config_path, names[1])) as server:
+        try:
+            # The two block servers could exchange their states in this interval.
+            time.sleep(5)
+            cluster.kill(names[0])
+            current_path.rename(disk_path)
+            for name in (names[0], names[2], "manager-0"):
+                cluster.start(name)
+            wait_until(lambda: server.poll() is not None or get_report(cluster)["health"] == "healthy",
+                       timeout=30)
+            assert server.poll() is None, "the zeroed disk was refused"
+        finally:
+            server.kill()

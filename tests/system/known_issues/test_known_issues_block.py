@@ -30,29 +30,6 @@ def test_outdated_disk_that_is_full_of_live_data_serves_all_missed_files(make_cl
             cluster.start("block-server-2")
 
 
-@pytest.mark.xfail(reason="a peer stores the boot of an incomplete replica as a rebuild",
-                   raises=AssertionError, strict=False)
-def test_current_disk_serves_after_an_incomplete_catch_up_of_a_zeroed_disk(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB", lease_duration="4s")
-    cluster.expects_clean_fsck = False
-    path = cluster.mounts[0] / "file"
-    path.write_bytes(b"data")
-    cluster.down()
-    disk_path = cluster.get_disk_path("block-server-0")
-    saved_path = disk_path.rename(disk_path.with_suffix(".saved"))
-    disk_path.touch()
-    os.truncate(disk_path, saved_path.stat().st_size)
-    for name in ("block-server-2", "block-server-0"):
-        cluster.start(name)
-    # block-server-0 registers its boot, but cannot complete its catch-up without block-server-1.
-    time.sleep(3)
-    cluster.terminate("block-server-0")
-    saved_path.rename(disk_path)
-    start_and_wait_for_leader(cluster, ("block-server-0", "manager-0"))
-    cluster.start("node-0")
-    assert path.read_bytes() == b"data"
-
-
 @pytest.mark.xfail(reason="recovery cannot tell which records an invalid batch had", raises=AssertionError,
                    strict=False)
 def test_cluster_starts_with_a_different_invalid_batch_on_each_disk(make_cluster):

@@ -1,7 +1,6 @@
 """Open bugs in the rebuild and replacement of disks."""
 
 import json
-import shutil
 import subprocess
 import time
 
@@ -9,7 +8,7 @@ import pytest
 from damage_support import get_report
 from disk_management_support import edit_config, get_address, select_address
 from fault_support import get_leader
-from harness import make_command, run_gyrefs, wait_until, zero_file
+from harness import make_command, wait_until
 from namespace_cluster import NamespaceCluster
 
 
@@ -46,37 +45,6 @@ def test_leader_with_a_rebuilt_disk_and_one_broken_link_keeps_its_role(make_clus
     wait_until(lambda: count_elections(cluster) > election_count, timeout=30)
     time.sleep(30)
     assert count_elections(cluster) == election_count + 1, "the new leader handed its role over"
-
-
-@pytest.mark.xfail(reason="a zeroed disk takes the instance id of its first peer", strict=False)
-def test_zeroed_disk_beside_a_disk_of_an_earlier_format_is_rebuilt(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB")
-    cluster.expects_clean_fsck = False
-    names = [f"block-server-{index}" for index in range(3)]
-    cluster.down()
-    disk_path = cluster.get_disk_path(names[0])
-    previous_path = shutil.copy(disk_path, disk_path.with_suffix(".previous"))
-    run_gyrefs("format", cluster.config_path, "--force")
-    for name in (*names, "manager-0", "node-0"):
-        cluster.start(name)
-    cluster.down()
-    current_path = disk_path.rename(disk_path.with_suffix(".current"))
-    shutil.copy(previous_path, disk_path)
-    zero_file(cluster.get_disk_path(names[1]))
-    cluster.start(names[0])
-    with subprocess.Popen(make_command("block-server", cluster.config_path, names[1])) as server:
-        try:
-            # The two block servers exchange their states in this interval.
-            time.sleep(5)
-            cluster.kill(names[0])
-            current_path.rename(disk_path)
-            for name in (names[0], names[2], "manager-0"):
-                cluster.start(name)
-            wait_until(lambda: server.poll() is not None or get_report(cluster)["health"] == "healthy",
-                       timeout=30)
-            assert server.poll() is None, "the zeroed disk was refused"
-        finally:
-            server.kill()
 
 
 @pytest.mark.xfail(reason="a new leader restarts the disk's timeout, but not the command's", strict=False)
