@@ -12,7 +12,7 @@ Expected failures showed three ways around it:
 
 Two more were suspected from reading: a disk from before `format --force` with the same instance id, and a replaced block server that registers boots with a peer.
 
-In each case the damage is done by the first exchange between replicas, or by the first leader. So the check must precede both.
+In each case the damage is done by the first exchange between replicas, or by the first leader. So the check must precede both. The stamps are commit 182ed1f2.
 
 ## Options
 
@@ -59,6 +59,7 @@ The first model had more than 12 million states without finishing. Taking the ac
 - It takes 20 s longer if more than `f` of the failure groups that were up are missing.
 - A cold start waits if the cluster record's majority needs a disk that was down, while one that was up is missing. Only `f` groups are down then, so this narrows the fault model.
   Two unit tests and one set-up of the system tests started that way, to test the catch-up of a full disk. They now let the missing disk report first, or keep a current one running.
+  Without this rule (guard `stamp_down_disk`), that start succeeds, and the third case of the problem returns old files.
 
 ## Limits
 
