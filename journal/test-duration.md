@@ -105,3 +105,6 @@ Not tried: an order by recorded durations, which would need a file that every ne
 
 The first guess for the failure of `scripts/package` was the one direct use of `<linux/mount.h>`. Removing it changed nothing, because `<linux/io_uring.h>`
 includes that header too. The two sources that need `<sys/mount.h>` are now outside the unity build.
+
+Building the packages is not enough. The first run of `scripts/check-package` could not mount, because the bundled libfuse 3.18 rejects the option `atime`,
+which Debian's 3.14 accepts. The `package` stage therefore also runs a forecast cycle.
