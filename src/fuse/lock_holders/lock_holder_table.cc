@@ -72,7 +72,7 @@ Status LockHolderTable::add_holder(const Request& request, const std::shared_ptr
   const LockHolder holder{.file = identify_file(request.inode),
                           .superblock_id = superblock_id_,
                           .process_id = request.get_argument<fuse_lk_in>().lk.pid,
-                          .grant_time = get_boot_time(),
+                          .grant_time = get_slewed_boot_time(),
                           .is_process_lock = owner->scope == LockScope::kProcess ? 1U : 0U};
   const Result<size_t> slot_index = file_.add_holder(holder);
   if (!slot_index.ok()) {

@@ -14,6 +14,7 @@
 #include "base/timeouts.h"
 #include "fuse/channel/child_process.h"
 #include "fuse/supervisor/supervisor_process.h"
+#include "runtime/linux/clocks.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -97,8 +98,9 @@ void Supervisor::set_lease_end(TimePoint end) {
     on_renewal_();
   }
   state_->set_lease_end(end);
+  const Duration timer_start = get_slewed_boot_time().time_since_epoch();
   // A time of zero would disarm the timer.
-  const Duration time = std::max(end.time_since_epoch(), 1ns);
+  const Duration time = std::max(timer_start + subtract_max_slew(end - get_boot_time()), 1ns);
   const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
   GYREFS_CHECK(timerfd_settime(timer_.native_handle(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
   changed_.notify_all();

@@ -48,8 +48,9 @@ class SupervisorProcess {
         invalidator_(arguments.device, state) {}
 
   void run() {
-    while (wait_for_lease_end()) {
-      if (!has_lease()) invalidate_until_renewal();
+    for (Duration remaining_time{}; wait_for_lease_end(remaining_time);) {
+      remaining_time = state_->get_lease_end() - get_boot_time();
+      if (remaining_time <= 0ns) invalidate_until_renewal();
     }
     requests_ = state_->list_requests();
     if (requests_.upper_bound(get_boot_time()) != requests_.end()) {
@@ -66,11 +67,14 @@ class SupervisorProcess {
   }
 
  private:
-  // Returns false if the daemon has exited.
-  bool wait_for_lease_end() const {
+  // Returns false if the daemon has exited. The timer expires early, so `remaining_time` limits the next
+  // wait.
+  bool wait_for_lease_end(Duration remaining_time) const {
+    const int timeout =
+        remaining_time > 0ns ? static_cast<int>(subtract_max_slew(remaining_time) / 1ms) + 1 : -1;
     std::array<pollfd, 2> entries{
         {{.fd = arguments_.socket, .events = POLLIN}, {.fd = arguments_.timer, .events = POLLIN}}};
-    TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), -1));
+    TEMP_FAILURE_RETRY(poll(entries.data(), entries.size(), timeout));
     uint64_t expiration_count = 0;
     std::ignore = read(arguments_.timer, &expiration_count, sizeof(expiration_count));
     return entries[0].revents == 0;

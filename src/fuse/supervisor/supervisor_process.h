@@ -23,7 +23,7 @@ struct SupervisorArguments {
   // The daemon's open /dev/fuse.
   int device = -1;
   int shared_state = -1;
-  // A timerfd that the daemon sets to the end of its lease.
+  // A timerfd that the daemon sets to expire by the end of its lease.
   int timer = -1;
   // Reports the daemon's exit. A byte tells the daemon that the backlog has requests.
   int socket = -1;

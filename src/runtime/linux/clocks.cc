@@ -22,21 +22,22 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+// Never destroyed, because detached threads read it during the exit.
+UnslewedClock& get_machine_clock() {
+  static auto* const clock = new UnslewedClock(read_clock);
+  return *clock;
+}
+
 // The kernel may take the duration of a suspend from a clock with whole seconds. The result runs like
-// CLOCK_BOOTTIME, and gains the largest such error at each suspend.
+// get_boot_time, and gains the largest such error at each suspend.
 ReferenceClock make_suspend_clock() {
   constexpr Duration kMaxSuspendError = 2s;
-  // A preemption between the readings can only lower the result.
-  const auto get_suspended_time = [] {
-    const Duration boot_time = read_clock(CLOCK_BOOTTIME);
-    return boot_time - read_clock(CLOCK_MONOTONIC);
-  };
-  return {.read = [=, known_time = get_suspended_time(), error = Duration()]() mutable {
-    if (const Duration time = get_suspended_time(); time > known_time + 100ms) {
+  return {.read = [=, known_time = get_machine_clock().get_suspended_time(), error = Duration()]() mutable {
+    if (const Duration time = get_machine_clock().get_suspended_time(); time > known_time + 100ms) {
       known_time = time;
       error += kMaxSuspendError;
     }
-    return read_clock(CLOCK_BOOTTIME) + error;
+    return get_boot_time().time_since_epoch() + error;
   }};
 }
 
@@ -59,7 +60,31 @@ std::optional<Duration> read_real_time_clock() {
 
 }  // namespace
 
-TimePoint get_boot_time() { return TimePoint(read_clock(CLOCK_BOOTTIME)); }
+TimePoint UnslewedClock::get_time() {
+  const Duration suspended_time = get_suspended_time();
+  return TimePoint(read_clock_(CLOCK_MONOTONIC_RAW) + suspended_time);
+}
+
+// The time between the two readings lowers a sample, so the largest sample is the most accurate one.
+Duration UnslewedClock::get_suspended_time() {
+  const Duration boot_time = read_clock_(CLOCK_BOOTTIME);
+  const Duration sample = boot_time - read_clock_(CLOCK_MONOTONIC);
+  Duration known_time = suspended_time_.load();
+  while (sample > known_time && !suspended_time_.compare_exchange_weak(known_time, sample)) {
+  }
+  return std::max(sample, known_time);
+}
+
+// In this order, the result is the time of an instant during the call, even if the thread is preempted.
+Duration UnslewedClock::get_stepped_time() const {
+  const Duration real_time = read_clock_(CLOCK_REALTIME);
+  const Duration offset = real_time - read_clock_(CLOCK_MONOTONIC);
+  return offset + read_clock_(CLOCK_MONOTONIC_RAW);
+}
+
+TimePoint get_boot_time() { return get_machine_clock().get_time(); }
+
+TimePoint get_slewed_boot_time() { return TimePoint(read_clock(CLOCK_BOOTTIME)); }
 
 Duration get_real_time() { return read_clock(CLOCK_REALTIME); }
 
@@ -81,7 +106,8 @@ std::optional<Duration> CalibratedCounter::convert_count(uint64_t count, TimePoi
 }
 
 std::vector<ReferenceClock> open_reference_clocks() {
-  std::vector<ReferenceClock> clocks{{.read = get_real_time}, make_suspend_clock()};
+  std::vector<ReferenceClock> clocks{{.read = [] { return get_machine_clock().get_stepped_time(); }},
+                                     make_suspend_clock()};
 #ifdef __x86_64__
   // On hardware, the cycle counters of the CPUs may disagree, and the real-time clock takes milliseconds.
   if (!is_virtual_machine()) return clocks;
