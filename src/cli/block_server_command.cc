@@ -1,5 +1,7 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "cli/local_address.h"
+#include "cli/machine.h"
 #include "cli/metrics_endpoint.h"
 #include "cli/process_context.h"
 #include "cli/readiness.h"
@@ -26,9 +28,10 @@ Status serve_disk(const BlockServerOptions& options) {
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto disk,
                    open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));
-  ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, server_config.address));
+  ASSIGN_OR_RETURN(const auto server, create_server(environment, server_config.address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "block-server"));
   space::CopyService copy_service(environment, *server);
+  MachineService machine_service(environment, *server);
   const auto announce_service = [&] {
     environment.logger.info("Serving {} on {}", server_config.disk_path, server->get_address().to_string());
     notify_readiness();

@@ -5,6 +5,7 @@
 #include "cli/admin_client.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "cli/failure_groups.h"
 #include "manager/disk_operations.h"
 
 namespace gyrefs::cli {
@@ -62,6 +63,8 @@ struct ProgressPrinter {
 Task<Status> run_server_operation(AdminClient client, DiskOptions options, ServerOperation operation) {
   CO_ASSIGN_OR_RETURN(const size_t index, find_block_server(client.config, options.name));
   const DiskEntry server = make_disk_entry(client.config.block_servers[index]);
+  if (operation == &manager::DiskOperations::add_disk)
+    CO_RETURN_IF_ERROR(co_await check_added_group(client, server));
   manager::DiskOperations operations(client.get_environment(), ProgressPrinter{client.runtime, options.name});
   CO_RETURN_IF_ERROR(co_await (operations.*operation)(server, !options.skips_wait));
   print_output("{} {} at {}\n", server.name, options.skips_wait ? "may now start" : "is in service",

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/disk_formatter.h"
+#include "cli/failure_groups.h"
 
 namespace gyrefs::cli {
 namespace {
@@ -20,6 +21,7 @@ Status run_format(const FormatOptions& options) {
   if (options.name) {
     ASSIGN_OR_RETURN(disk_id, find_block_server(config, *options.name));
   }
+  if (!disk_id || config.block_servers[*disk_id].is_initial()) RETURN_IF_ERROR(check_initial_groups(config));
   ASSIGN_OR_RETURN(const bool is_key_new, create_key_file(config.key_path));
   if (is_key_new) {
     fmt::print("Created the cluster key {}; copy it to every other host before running gyrefs there\n",

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "cli/local_address.h"
 #include "cli/metrics_endpoint.h"
 #include "cli/process_context.h"
 #include "cli/readiness.h"
@@ -26,7 +27,7 @@ Status serve_manager(const ManagerOptions& options) {
   ProcessContext context(config, options.name);
   raise_thread_priority();
   const Environment& environment = context.get_environment();
-  ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, config.managers[index].address));
+  ASSIGN_OR_RETURN(const auto server, create_server(environment, config.managers[index].address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "manager"));
   Event& stop = context.get_termination_event();
   cluster::SettingsCheck settings(environment, options.name);

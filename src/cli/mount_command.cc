@@ -149,6 +149,18 @@ Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startu
   return {};
 }
 
+// The other processes know only the address that the node listens on, so it would be expelled after each
+// join.
+Task<> stop_on_address_change(ProcessContext& context, std::string host, Status& status) {
+  const std::string new_host = co_await wait_for_address_change(context.get_environment(), host);
+  status =
+      make_error(EADDRNOTAVAIL, fmt::format("the address of this node has changed from {} to {}; mount it "
+                                            "again, and give the node a static address",
+                                            host, new_host));
+  context.get_environment().logger.error("Unmounting, because {}", std::string(status.message()));
+  context.get_termination_event().set();
+}
+
 Status run_node(const MountOptions& options) {
   ASSIGN_OR_RETURN(Config config, load_config(options.config_path));
   config.updates_access_times = options.updates_access_times;
@@ -168,12 +180,16 @@ Status run_node(const MountOptions& options) {
     return {};
   }
   ASSIGN_OR_RETURN(const Address address, select_listen_address(options, config));
-  ASSIGN_OR_RETURN(const auto server, rpc::RpcServer::create(environment, address));
+  ASSIGN_OR_RETURN(const auto server, create_server(environment, address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "node"));
   environment.logger.info("Listening on {}", server->get_address().to_string());
   fs::Node node(environment, *server, options.name);
   const absl::Cleanup cancel_tasks = [&] { context.cancel_tasks(); };
+  Status address_status;
+  if (options.listen_address.empty())
+    environment.tasks->spawn(stop_on_address_change(context, address.host, address_status));
   Status status = serve_mount(context, node, startup, options);
+  status.Update(address_status);
   context.get_runtime().run(node.shut_down());
   if (status.ok()) environment.logger.info("Stopped");
   return status;

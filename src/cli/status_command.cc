@@ -30,13 +30,14 @@ std::string format_backlog(const Json& work) {
 void print_summary(const Json& report) {
   print_output("Cluster {} is {}\n", format_text(report["cluster"]), format_text(report["health"]));
   for (const Json& problem : report["problems"]) print_output("  {}\n", format_text(problem));
+  for (const Json& warning : report["warnings"]) print_output("  warning: {}\n", format_text(warning));
   const Json& capacity = report["capacity"];
   const Json& repair = report["repair"];
   if (capacity.is_null()) return;
   print_output("\nCapacity    {} free of {}\n", format_bytes(capacity["free_bytes"]),
                format_bytes(capacity["total_bytes"]));
   print_output("Redundancy  {} failure groups failed, {} tolerated; {} of {} regions degraded\n",
-               format_text(report["failed_group_count"]), format_text(report["fault_tolerance"]),
+               format_text(report["failed_group_count"]), format_text(report["effective_fault_tolerance"]),
                format_text(repair["degraded_region_count"]), format_text(repair["region_count"]));
   print_output("Repair      {}, {} rebuilt, {} lost\n", format_backlog(repair),
                format_bytes(repair["repaired_bytes"]), format_bytes(repair["lost_bytes"]));

@@ -4,6 +4,7 @@
 
 #include "base/timeouts.h"
 #include "block/metadata_usage.h"
+#include "cli/failure_groups.h"
 #include "cli/metadata_loss.h"
 #include "cluster/disk_changes.h"
 #include "cluster/disk_survey.h"
@@ -35,12 +36,14 @@ class StatusCollector {
     disks_.resize(disk_table_.entries.size());
     TaskGroup queries(client_.runtime);
     queries.spawn(query_leader());
+    queries.spawn(query_machines());
     for (DiskId disk = 0; disk < disks_.size(); ++disk) queries.spawn(query_block_server(disk));
     co_await queries.join();
 
     report_ = {{"cluster", config_.cluster_name},
                {"health", "healthy"},
                {"problems", Json::array()},
+               {"warnings", splits_.descriptions},
                {"epoch", nullptr},
                {"members", Json::array()},
                {"capacity", nullptr},
@@ -87,6 +90,11 @@ class StatusCollector {
     disks_[disk] = co_await client_.rpc.call<proto::BlockServerStatusReply>(
         rpc::Peer{disk_table_.entries[disk].address}, proto::BlockServerStatusRequest(),
         {.timeout = timeout_});
+  }
+
+  Task<> query_machines() {
+    const std::vector<Machine> machines = co_await fetch_machines(client_, disk_table_, timeout_);
+    splits_ = find_group_splits(disk_table_.entries, machines, config_.fault_tolerance);
   }
 
   void add_problem(const std::string& description) {
@@ -229,6 +237,7 @@ class StatusCollector {
         {"moving_count", std::ranges::count_if(disk_table_.groups,
                                                [](const auto& group) { return group.move.has_value(); })}};
     report_["fault_tolerance"] = config_.fault_tolerance;
+    report_["effective_fault_tolerance"] = splits_.fault_tolerance;
     report_["failed_group_count"] = membership_.ok() ? Json(failed_groups.size()) : Json();
     if (survey.is_admission_blocked(config_)) {
       add_critical_problem(survey.describe_blocked_admission(config_));
@@ -283,6 +292,7 @@ class StatusCollector {
   // From the configuration if no cluster manager answers.
   DiskTable disk_table_;
   std::vector<Result<proto::BlockServerStatusReply>> disks_;
+  FailureGroupSplits splits_;
   // Known only if no cluster manager answers.
   std::set<std::string> running_managers_;
   Json report_;

@@ -35,6 +35,8 @@ def configure_cluster(container):
     assert FSTAB_LINE in (container.root / "usr/share/doc/gyrefs/deployment.md").read_text()
     text = (container.root / "usr/share/gyrefs/gyrefs.toml").read_text()
     text = re.sub(r"/dev/disk/by-id/nvme-EXAMPLE_(\d)A", r"/srv/disk\1.img", text)
+    # The hosts are one machine, so `gyrefs format` would refuse the default failure groups.
+    text = re.sub(r'(?m)^address = "192\.0\.2\.(\d):71\d\d"$', r'\g<0>\nfailure_group = "host\1"', text)
     (container.root / "etc/gyrefs").mkdir()
     (container.root / CONFIG_PATH[1:]).write_text(
         text.replace("192.0.2.", "127.0.0.").replace("3500GiB", "384MiB"))
