@@ -1,6 +1,6 @@
 # Failure groups, host names and addresses of a real site
 
-Each problem was reproduced with one network namespace for each host. The rejected options were not built.
+Each problem was reproduced with one network namespace for each host. The fixes are `3e383a8a` and `79a01cbc`. The rejected options were not built.
 
 ## One machine in two failure groups
 

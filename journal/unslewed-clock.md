@@ -28,5 +28,6 @@ Only the last one was built. The other numbers are computed for the default leas
   It does not set the shared timer itself, because that could overwrite an earlier time from the daemon.
 - The grant time of a lock is compared with start times from `/proc`, so it stays on `CLOCK_BOOTTIME`.
 - A reading takes three calls of `clock_gettime` in place of one. The effect on throughput was not measured.
-- The simulator has no slew, because its clocks stand for the result. `UnslewedClockTest` simulates the kernel's four clocks, and a system test slews
-  a leader and the block servers in opposite directions.
+- `UnslewedClockTest` simulates the kernel's four clocks. `RandomFaultSlewTest` runs the membership protocol at the rates that `UnslewedClock` gives under
+  opposite slews. A system test slews a leader and the block servers in opposite directions, with a lease of 20 s; `d6fd493` had 0.66 s of lease left
+  after the fence, and 5 of the 20 simulator seeds fail on the slewed clock. The fix is `94dc6dc0`.

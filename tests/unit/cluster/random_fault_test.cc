@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "invariant_checker.h"
+#include "runtime/linux/clocks.h"
 #include "simulator/disabled_guard.h"
 #include "simulator/seeds.h"
 
@@ -8,6 +11,21 @@ namespace gyrefs::cluster {
 namespace {
 
 constexpr double kMaxClockDrift = 0.03;
+// The default maxslewrate of chrony.
+constexpr double kMaxClockSlew = 1.0 / 12;
+
+// Returns the drift of the clock of the leases, on a kernel with `hardware_drift` whose NTP client adds
+// `slew`.
+double measure_lease_clock_drift(double hardware_drift, double slew) {
+  Duration true_time{};
+  UnslewedClock clock([&](clockid_t kernel_clock) {
+    const double rate = 1 + hardware_drift + (kernel_clock == CLOCK_MONOTONIC_RAW ? 0 : slew);
+    return std::chrono::round<Duration>(true_time * rate);
+  });
+  const TimePoint start = clock.get_time();
+  true_time = 1s;
+  return std::chrono::duration<double>(clock.get_time() - start - true_time).count();
+}
 
 // Random faults, followed by a phase without faults in which the cluster must become ready.
 class FaultRun {
@@ -22,12 +40,17 @@ class FaultRun {
 
   Simulator& get_simulator() { return simulator_; }
 
+  // Slews the clocks of each process in the direction of its drift.
+  void enable_clock_slew() { has_clock_slew_ = true; }
+
   // Returns the first violation, or an empty string.
   std::string run() {
     cluster_.start([this](MemberContext context) { return allocate_epochs(context); });
     for (int index = 0; index < 3; ++index) cluster_.add_node();
     for (const auto& process : simulator_.get_processes()) {
-      process->set_clock_drift(simulator_.get_random_bool(0.5) ? kMaxClockDrift : -kMaxClockDrift);
+      const double drift = simulator_.get_random_bool(0.5) ? kMaxClockDrift : -kMaxClockDrift;
+      process->set_clock_drift(
+          has_clock_slew_ ? measure_lease_clock_drift(drift, std::copysign(kMaxClockSlew, drift)) : drift);
     }
     if (simulator_.get_random_bool(0.5)) {
       simulator_.get_network().get_options() = {.long_delay_probability = 0.01, .reset_probability = 0.003};
@@ -123,6 +146,7 @@ class FaultRun {
   Simulator simulator_;
   ClusterFixture cluster_;
   InvariantChecker checker_;
+  bool has_clock_slew_ = false;
 };
 
 TEST(RandomFaultTest, InvariantsHoldAndTheClusterRecovers) {
@@ -133,6 +157,14 @@ TEST(RandomFaultDelayTest, InvariantsHoldAndTheClusterRecovers) {
   for (const uint64_t seed : list_seeds(1001, 20)) {
     FaultRun run(seed);
     run.get_simulator().enable_random_delays();
+    EXPECT_EQ(run.run(), "");
+  }
+}
+
+TEST(RandomFaultSlewTest, InvariantsHoldWithOppositeSlews) {
+  for (const uint64_t seed : list_seeds(2001, 20)) {
+    FaultRun run(seed);
+    run.enable_clock_slew();
     EXPECT_EQ(run.run(), "");
   }
 }
