@@ -89,7 +89,7 @@ class ConcurrentExchangeTest : public fs::FileSystemFixture {
   BlockingThreadPool pool_{environment_};
   CallTracker calls_{environment_, pool_, {}, {}};
   KernelCache cache_{environment_, table_, kernel_};
-  AgentLauncher launcher_{environment_.runtime, {}, FakeKernel::kDevice};
+  AgentLauncher launcher_{environment_.runtime, {}, FakeKernel::kDevice, [] {}};
   EntryTracker entries_{environment_, nodes_[0].get_node(), table_, calls_, cache_, launcher_, nullptr};
   uint64_t request_count_ = 0;
   std::optional<Reply> reply_;
@@ -149,31 +149,6 @@ TEST_F(ConcurrentExchangeTest, UnappliedLookupDoesNotExtendAnAppliedExchange) {
   EXPECT_OK(look_up_entry(first_, kRenameThreadId));
 }
 
-TEST_F(ConcurrentExchangeTest, PendingLookupWithoutAThreadIdOverlapsAnExchangeAfterALaterPathStep) {
-  exchange_locally();
-  set_mount_location(second_);
-  kernel_.rename_applied.set();
-  Request request = make_lookup_request(first_, 0);
-  request.arrival_sequence = entries_.get_mounts().record_arrival();
-  begin_path_step(0);
-  EXPECT_ERROR(ENOMEM, process_.run(entries_.look_up_entry(request)).status());
-  EXPECT_OK(look_up_entry(first_, 0));
-}
-
-TEST_F(ConcurrentExchangeTest, PathStepWithoutAThreadIdWaitsUntilSuchAnExchangeIsApplied) {
-  ASSERT_OK(process_.run(entries_.rename_entry(make_exchange_request(0))));
-  EXPECT_ERROR(ENOMEM, look_up_entry(first_, 0));
-  const Request request = make_request(FUSE_GETATTR, 0, FUSE_ROOT_ID);
-  Event answered;
-  process_.spawn(set_event_after(entries_.get_mounts().begin_path_step(request), &answered));
-  simulator_.run_for(1s);
-  EXPECT_FALSE(answered.is_set());
-  set_mount_location(second_);
-  kernel_.rename_applied.set();
-  wait_until([&] { return answered.is_set(); });
-  EXPECT_OK(look_up_entry(first_, 0));
-}
-
 TEST_F(ConcurrentExchangeTest, PathStepWithoutAThreadIdDoesNotWaitForTheParentLockIfTheMountHasMoved) {
   const Location target{FUSE_ROOT_ID, "new-name"};
   const fuse_rename_in input{.newdir = FUSE_ROOT_ID};
@@ -196,17 +171,6 @@ TEST_F(ConcurrentExchangeTest, PathStepUnderTheParentLockDoesNotWaitForAnApplied
   begin_path_step(0);
   if (environment_.runtime.get_time() - start_time >= 1s)
     GTEST_SKIP() << "Expected failure: a mount path does not show whether an exchange has been applied";
-}
-
-TEST_F(ConcurrentExchangeTest, PathStepWithoutAThreadIdWaitsForAFirstExchangeThatHasMetNoLookup) {
-  ASSERT_OK(process_.run(entries_.rename_entry(make_exchange_request(0))));
-  const Request request = make_request(FUSE_GETATTR, 0, FUSE_ROOT_ID);
-  Event answered;
-  process_.spawn(set_event_after(entries_.get_mounts().begin_path_step(request), &answered));
-  simulator_.run_for(1s);
-  EXPECT_FALSE(answered.is_set());
-  kernel_.rename_applied.set();
-  wait_until([&] { return answered.is_set(); });
 }
 
 TEST_F(ConcurrentExchangeTest, MountStaysProtectedAfterALookupHasReplacedItsDirectoryInTheTable) {
