@@ -12,16 +12,13 @@ from containers import run_node_in_pid_namespace
 from denied_paths import restart_without_kernel_stacks
 from harness import open_descriptor, run_concurrently, wait_until
 from known_issue_cache_support import SMALL_CLUSTER, is_successful
+from known_issue_support import mark_known_issue
 from mapped_file_changes_support import poll_mapping
 from page_readers import PageReader
 from splice_barrier_support import run_spinner, splice_page, start_barrier_check
 from system_calls import LIBC, UNPRIVILEGED_ID, drop_privileges, get_cached_size
 
 IN_CREATE = 0x100
-
-
-def mark_known_issue(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
 
 
 @pytest.fixture
@@ -58,7 +55,7 @@ def test_getcwd_gives_no_old_path_while_the_node_is_out_of_the_cluster(short_lea
             assert os.getcwd() == str(local / "new")
 
 
-@mark_known_issue("only a running process can drop cached pages")
+@mark_known_issue("only a running process can drop cached pages", strict=True)
 def test_mapping_shows_no_old_page_while_daemon_and_supervisor_are_stopped(short_lease_cluster):
     local_path, remote_path = short_lease_cluster.get_paths("file")
     remote_path.write_bytes(b"old")
@@ -135,7 +132,7 @@ def test_starved_reader_fails_no_remote_append(make_cluster):
     assert has_appended
 
 
-@mark_known_issue("the kernel checks its cached owner, and does not report an open with O_PATH")
+@mark_known_issue("the kernel checks its cached owner, and does not report an open with O_PATH", strict=True)
 def test_new_owner_changes_the_mode_through_a_path_descriptor(cluster):
     local_path, remote_path = cluster.get_paths("file")
     remote_path.touch()
@@ -145,7 +142,7 @@ def test_new_owner_changes_the_mode_through_a_path_descriptor(cluster):
             assert is_successful(os.chmod, f"/proc/self/fd/{descriptor}", 0o600)
 
 
-@mark_known_issue("FUSE reports no watch, and no notification raises an event")
+@mark_known_issue("FUSE reports no watch, and no notification raises an event", strict=True)
 def test_inotify_reports_a_remote_creation(cluster):
     local, remote = cluster.mounts
     with open(LIBC.inotify_init(), "rb") as instance:

@@ -83,7 +83,7 @@ def test_rotation_during_an_expulsion_shows_no_temporary_name(make_cluster):
     assert names == set("abc")
 
 
-@mark_known_issue("a node watches only directories")
+@mark_known_issue("a node watches only directories", strict=True)
 def test_mount_follows_a_remote_rename_of_its_file(make_cluster, tmp_path):
     local, remote = make_cluster(nodes=2).mounts
     with bind_file_in_unused_namespace(tmp_path / "source", local / "old") as namespace:

@@ -10,7 +10,7 @@ from known_issue_fs_support import get_error_number
 
 
 @pytest.mark.xfail(reason="the kernel reports neither the open of a FIFO nor an O_PATH descriptor",
-                   raises=AssertionError, strict=False)
+                   raises=AssertionError, strict=True)
 @pytest.mark.parametrize("file_type, flags, remover_index", ids=["fifo", "path_descriptor", "directory"],
                          argvalues=[(stat.S_IFIFO, os.O_RDWR, 1), (stat.S_IFREG, os.O_PATH, 0),
                                     (stat.S_IFDIR, os.O_PATH, 1)])

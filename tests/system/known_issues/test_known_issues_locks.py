@@ -35,7 +35,7 @@ def test_read_lease_is_refused_while_another_node_writes(cluster):
         assert not is_successful(fcntl.fcntl, reader, fcntl.F_SETLEASE, fcntl.F_RDLCK)
 
 
-@mark_known_issue("the kernel derives the position from its cached size")
+@mark_known_issue("the kernel derives the position from its cached size", strict=True)
 def test_position_after_an_unlocked_append_is_the_end_of_its_record(cluster):
     path, other_path = cluster.get_paths("log")
     with open_descriptor(path, APPEND_FLAGS) as first, open_descriptor(other_path, APPEND_FLAGS) as second:
@@ -43,7 +43,7 @@ def test_position_after_an_unlocked_append_is_the_end_of_its_record(cluster):
         assert os.lseek(first, 0, os.SEEK_CUR) == size
 
 
-@mark_known_issue("the kernel refuses a start below 0, which it computes from its cached size")
+@mark_known_issue("the kernel refuses a start below 0, which it computes from its cached size", strict=True)
 def test_write_only_descriptor_locks_the_last_record_of_another_node(cluster):
     path, other_path = cluster.get_paths("log")
     with open_descriptor(path, APPEND_FLAGS) as descriptor:
@@ -67,7 +67,7 @@ def test_append_under_a_file_size_limit_survives_a_late_lease_beside_a_reader(cl
         assert os.waitstatus_to_exitcode(os.waitpid(writer_pid, 0)[1]) == 0
 
 
-@mark_known_issue("the kernel turns each id that is not a local process into 0")
+@mark_known_issue("the kernel turns each id that is not a local process into 0", strict=True)
 def test_holder_of_a_description_lock_is_reported_as_minus_one(cluster):
     request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
     with open_descriptor(cluster.mounts[0] / "file") as descriptor:

@@ -8,7 +8,7 @@ import pytest
 from harness import KIB, MIB, open_descriptor
 
 
-@pytest.mark.xfail(reason="each write takes fresh space", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="each write takes fresh space", raises=AssertionError, strict=True)
 def test_preallocated_range_is_overwritten_on_a_full_file_system(make_cluster):
     mount = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB").mounts[0]
     size = 4 * MIB

@@ -5,8 +5,9 @@ import contextlib
 import pytest
 
 
-def mark_known_issue(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
+def mark_known_issue(reason, strict=False):
+    """`strict` is for a failure that depends on neither a race nor the version of the kernel."""
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=strict)
 
 
 def is_successful(function, *arguments):
