@@ -227,6 +227,7 @@ Result<HolderSearchResult> search_processes(const CallerThread& observer,
     const bool is_mount_known = superblock_id != 0 && lock.superblock_id != 0;
     if (is_mount_known && superblock_id != lock.superblock_id) continue;
     FoundHolders& found = result.locks.try_emplace(key, FoundHolders{.first_holder = holder}).first->second;
+    if (is_locker(holder.identity, lock)) found.first_holder = holder;
     if (is_mount_known || is_locker(holder.identity, lock))
       std::ranges::move(tree.list_subtree(holder), std::back_inserter(found.targets));
   }

@@ -26,7 +26,7 @@ struct FoundProcess {
 };
 
 struct FoundHolders {
-  // A process that may have the lock.
+  // The process that has requested the lock if it still has the file, or else one that may have the lock.
   FoundProcess first_holder;
   // The processes that certainly have the locked file, and their descendants.
   std::vector<FoundProcess> targets;

@@ -308,9 +308,10 @@ def test_unlock_from_the_end_of_a_deleted_file_ends_the_refusal(cluster):
         drop_locks_of_first_node(cluster, "expulsion")
         other_path.unlink()
         wait_until(lambda: holder.get_error("os.fstat(lock)") == errno.EIO)
-        for start in (0, 10):
+        for start, expected_error in [(0, 0), (10, errno.EIO)]:
             assert holder.get_error("os.mkdir(f'{root}/new')") == errno.EIO
-            assert holder.get_error(f"fcntl.lockf(lock, fcntl.LOCK_UN, 10, {start}, os.SEEK_END)") != 0
+            statement = f"fcntl.lockf(lock, fcntl.LOCK_UN, 10, {start}, os.SEEK_END)"
+            assert holder.get_error(statement) == expected_error
         holder.run_statements("os.mkdir(f'{root}/new')")
 
 
@@ -347,6 +348,27 @@ def test_expelled_sqlite_client_leaves_the_journal_of_its_successor(cluster):
     with contextlib.closing(sqlite3.connect(cluster.mounts[1] / "db")) as database:
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
         assert database.execute("SELECT count(*) FROM runs WHERE state = 0").fetchall() == [(4000,)]
+
+
+@pytest.mark.parametrize("mode", ["IMMEDIATE", "EXCLUSIVE"])
+def test_sqlite_rollback_releases_all_lost_locks(cluster, mode):
+    """SQLite unlocks its ranges one by one, and omits the remaining ones after an error."""
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements("database = sqlite3.connect(f'{root}/db', isolation_level=None)",
+                              "database.execute('CREATE TABLE runs(state)')",
+                              f"database.execute('BEGIN {mode}')")
+        drop_locks_of_first_node(cluster, "expulsion")
+        assert holder.get_error(MKDIR_STATEMENT) == errno.EIO
+        holder.run_statements("database.rollback()", MKDIR_STATEMENT)
+
+
+def test_status_names_the_locker_and_not_an_earlier_reader_of_the_file(cluster):
+    with Interpreter(cluster.mounts[0]) as reader, Interpreter(cluster.mounts[0]) as holder:
+        reader.run_statements(OPEN_STATEMENT)
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        expected_text = f"lock in process {holder.process.pid} "
+        wait_until(lambda: expected_text in run_gyrefs("status", cluster.config_path, check=False).stdout)
 
 
 def test_failed_descriptor_changes_no_attribute(cluster):
