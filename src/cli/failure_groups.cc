@@ -126,17 +126,18 @@ Status check_initial_groups(const Config& config) {
 }
 
 Task<Status> check_added_group(AdminClient client, DiskEntry server) {
+  const LeaseTiming timing(client.config);
+  // The timeout is that of the other requests of DiskOperations.
   CO_ASSIGN_OR_RETURN(const cluster::MembershipStatus membership,
                       co_await cluster::fetch_membership_status(client.get_environment(), client.rpc,
-                                                                client.config.operation_timeout));
+                                                                3 * timing.base_period));
   const DiskTable& table = membership.view.disk_table;
   std::vector<DiskEntry> disks = table.entries;
   const auto is_server = [&](const DiskEntry& disk) {
     return disk.name == server.name && disk.phase != DiskPhase::kRemoved;
   };
   if (std::ranges::any_of(disks, is_server)) co_return Status();
-  std::vector<Machine> machines =
-      co_await fetch_machines(client, table, LeaseTiming(client.config).peer_timeout);
+  std::vector<Machine> machines = co_await fetch_machines(client, table, timing.peer_timeout);
   const IpAddresses addresses = co_await resolve_host(client.runtime, server.address.host);
   const auto machine = std::ranges::find_if(machines, [&](const Machine& candidate) {
     return !candidate.machine_id().empty() && has_any_address(candidate, addresses);
