@@ -26,18 +26,20 @@ The holders were an HDF5 reader and writer, a SQLite transaction, and a `flock` 
 | All managers paused, killed, or restarted in turn; all block servers or all processes paused for 40 s | No lock is lost, and no call fails. |
 | With 852ef43a and a timeout of 4 s: an upgrade from d6fd493 under a holder; holders in a container, of another user, after `exec`, and stopped | The holders are terminated. |
 
-`umount DIR && rmdir DIR` succeeded 45 of 45 times. Containers below the daemon worked. Writes below the mount point failed after SIGTERM and SIGKILL. The refusals name their cause and remedy.
+Containers below the daemon worked. Writes below the mount point failed after SIGTERM and SIGKILL. The refusals name their cause and remedy. `umount DIR && rmdir DIR` succeeded 45 of 45 times.
+
+With the fix of find 3, it failed 1 of 30 and 0 of 80 times. In the second series, `rmdir` always succeeded after the daemon's exit, for which the manual tells scripts to wait.
 
 ## Finds
 
 1. **A SQLite rollback left the mount stopped** (3 of 3 write transactions). SQLite omits its last unlock after the EIO of a partial one. Fixed in 852ef43a: only the unlock of the last range reports the loss.
 2. **`status` named the lowest process id with the file open**, which can be a mere reader. Fixed in 852ef43a: it prefers the locker.
 3. **After `umount -l` under a job, the job wrote to the local disk**, because the daemon cleared the immutable flag. The next mount then found entries, and set no flag.
-   The flag should stay if the connection outlasts the mount. A job that has nothing open at the unmount cannot be detected.
+   Fixed: the flag stays if the connection outlasts the mount. A job that has nothing open at the unmount cannot be detected.
 4. **Open: the timeout terminates a process that only has a file with a `flock` lock open**, such as `tail -f`. The manual says so. Users of other files, of other mounts, and of a file with a POSIX lock got no signal.
 5. **Open: a holder that forks and exits every 50 ms escapes the search.** After an expulsion, the mount was still stopped after 41 s with a timeout of 4 s. After a restart, the mount resumed;
    whether that holder still ran was not checked.
-6. **Open: `umount DIR && rmdir DIR` fails with EPERM while a private mount namespace has a copy of the mount** (10 of 10).
+6. **Open: `umount DIR && rmdir DIR` fails with EPERM while a private mount namespace has a copy of the mount** (10 of 10). Since the fix of find 3, that flag stays until `chattr -i`.
 
 ## Verdicts
 

@@ -23,7 +23,7 @@ Status reserve_mount_point(const std::string& path, spdlog::logger& logger);
 // A FUSE mount, made and removed by libfuse. The destructor unmounts lazily. Both block.
 //
 // The directory below the mount is immutable, so that applications cannot write to the local disk while no
-// daemon runs. The destructor clears that flag only if another process has removed the mount.
+// daemon runs. The destructor clears that flag only if another process has removed the unused mount.
 class MountPoint {
  public:
   // `source` is the name that the mount table shows.

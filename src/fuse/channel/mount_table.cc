@@ -85,10 +85,12 @@ Task<> wait_for_last_unmount(Runtime& runtime, std::string device) {
   const auto list_paths = [device] { return list_root_mount_paths(device); };
   while (true) {
     const Result<std::vector<std::string>> paths = co_await run_on_worker(runtime, list_paths);
-    if (paths.ok() && paths->empty()) co_return;
+    if (paths.ok() && paths->empty()) break;
     do co_await runtime.sleep_for(kMountTablePollInterval);
     while (paths.ok() && !observer.poll_for_change());
   }
+  // The kernel ends an unused connection shortly after it has removed the mount from the table.
+  co_await runtime.sleep_for(kMountTablePollInterval);
 }
 
 std::string read_cached_device(const std::string& path) {

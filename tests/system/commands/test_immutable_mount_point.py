@@ -70,6 +70,12 @@ def test_mount_point_can_be_removed_after_an_unmount(cluster, options):
     cluster.mounts[0].rmdir()
 
 
+def test_write_below_the_mount_point_fails_after_a_lazy_unmount_under_a_job(cluster):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=cluster.mounts[0]):
+        cluster.unmount(0, "--lazy")
+    assert_immutable(cluster.mounts[0])
+
+
 def test_mount_points_can_be_removed_after_cluster_down(make_cluster):
     cluster = make_cluster(nodes=3, block_servers=3, managers=1)
     cluster.kill("node-0")
