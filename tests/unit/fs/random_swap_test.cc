@@ -31,7 +31,7 @@ class RandomSwapTest : public testing::TestWithParam<uint64_t> {
                         co_await file_system.open(attributes.inode, OpenMode::kReadable));
     const Status status = co_await file_system.write(file, 0, Buffer::copy_from(data));
     CO_RETURN_IF_ERROR(co_await file_system.close(file));
-    CO_RETURN_IF_ERROR(status);
+    if (!status.ok()) co_return status;
     co_return attributes.inode;
   }
 
