@@ -1,47 +1,16 @@
 """Starts on outdated disk images, and on the disks of an earlier cluster of the same name."""
 
 import os
-import shutil
 import subprocess
 import time
 
 from damage_support import get_report
 from disk_format_support import extract_image
+from disk_stamps_support import (STAMP_SECONDS, copy_disk, make_small_cluster, start_processes,
+                                 swap_disk_with_copy, wait_for_disk_state)
 from harness import MIB, make_command, run_gyrefs, wait_until
 from make_format_image import describe_tree
 from rollback_support import start_and_wait_for_leader
-
-# The leader has issued the stamps of a new term, and the disks have stored them, within this time.
-STAMP_SECONDS = 2
-
-
-def make_small_cluster(make_cluster, block_server_count):
-    cluster = make_cluster(nodes=1, block_servers=block_server_count, managers=1, fault_tolerance=1,
-                           disk_size="64MiB")
-    return cluster, [f"block-server-{index}" for index in range(block_server_count)]
-
-
-def copy_disk(cluster, name):
-    shutil.copy(cluster.get_disk_path(name), cluster.get_disk_path(name).with_suffix(".image"))
-
-
-def swap_disk_with_copy(cluster, name):
-    path = cluster.get_disk_path(name)
-    previous_path = path.rename(path.with_suffix(".previous"))
-    path.with_suffix(".image").rename(path)
-    previous_path.rename(path.with_suffix(".image"))
-
-
-def start_processes(cluster, names):
-    for name in names:
-        cluster.start(name)
-
-
-def wait_for_disk_state(cluster, names, expected_state):
-    def list_names():
-        return [disk["name"] for disk in get_report(cluster)["disks"] if disk["state"] == expected_state]
-
-    wait_until(lambda: list_names() == names, timeout=40)
 
 
 def expect_foreign_disk_refusal(cluster, name):
