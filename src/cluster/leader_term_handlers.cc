@@ -98,7 +98,7 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   }
   CO_ASSIGN_OR_RETURN(const DiskEntry server, decode_disk_entry(request.disk()));
   CO_ASSIGN_OR_RETURN(const DiskId disk, identify_disk(view_.disk_table, server));
-  if (request.stored_fence_epoch() > view_.epoch) {
+  if (request.stored_fence_epoch() > view_.epoch && GYREFS_GUARD(newer_fence_epoch)) {
     newer_fence_epoch_ = request.stored_fence_epoch();
     committer_.end_commits(ViewCommitter::Outcome::kLeaseLost);
     co_return make_not_leader_error();

@@ -4,6 +4,7 @@ import ctypes
 import functools
 import mmap
 import os
+import threading
 
 import pytest
 from fuse_io_uring_support import make_read, make_write
@@ -62,6 +63,29 @@ def test_write_from_a_mapping_of_its_file_succeeds(cluster):
                 entry = make_write(descriptor, (ctypes.c_char * MIB).from_buffer(mapping))
                 assert ring.run_entries(entry) == [MIB]
     assert path.read_bytes() == b"a" * MIB
+
+
+def test_write_after_a_short_entry_gets_a_token_for_its_whole_range(cluster):
+    mapping = mmap.mmap(-1, 2 * REQUEST_SIZE)
+    buffer = (ctypes.c_char * len(mapping)).from_buffer(mapping)
+    # The entry ends after its first request, because the rest of its buffer is unreadable.
+    assert ctypes.CDLL(None).mprotect(ctypes.byref(buffer, REQUEST_SIZE), REQUEST_SIZE, 0) == 0
+    for file_index in range(4):
+        local, remote = cluster.get_paths(f"file-{file_index}")
+        local.write_bytes(bytes(2 * MIB))
+        with (open_descriptor(local, os.O_RDWR | os.O_DIRECT) as descriptor,
+              open_descriptor(remote) as remote_descriptor, Ring() as ring):
+            ring.run_entries(make_write(descriptor, buffer))
+            os.pwrite(remote_descriptor, b"old", MIB)
+            cluster.pause("node-1")
+            resume_timer = threading.Timer(0.5, cluster.resume, ["node-1"])
+            resume_timer.start()
+            try:
+                assert os.pwrite(descriptor, b"n" * MIB, REQUEST_SIZE) == MIB
+                os.fsync(descriptor)
+            finally:
+                resume_timer.join()
+            assert os.pread(remote_descriptor, 3, MIB) == b"nnn"
 
 
 def test_extending_writes_succeed_beside_truncations_and_page_readers(cluster):

@@ -422,6 +422,31 @@ TEST_F(SwappedDiskTest, FileDataSurvivesAMountWithoutTheReplicasOfTheRegionTable
   EXPECT_TRUE(nodes_.back().read_file(inode) == contents_);
 }
 
+// The rollback undoes a fence but no stamp, so only the fence tables of the other disks expose it.
+TEST_F(SwappedDiskTest, ClusterRecordThatIsOlderThanAFenceTableIsRestored) {
+  start_cluster(1, 6);
+  const InodeId inode = write_file("large", contents_);
+  const PlacementGroup group = get_record_group();
+  stop_node();
+  const auto get_stamp_count = [&] { return simulator_.get_counter_total("disk_stamp_count"); };
+  const uint64_t previous_stamp_count = get_stamp_count();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_stamp_count() > previous_stamp_count; }, 1min));
+  simulator_.run_for(2s);
+  const uint64_t stamp_count = get_stamp_count();
+  for (const ReplicaSlot& slot : group.slots) snapshots_[slot.disk] = disks_[slot.disk]->take_snapshot();
+  for (int count = 0; count < 5; ++count) {
+    start_node();
+    nodes_.back().shut_down();
+    simulator_.run_for(500ms);
+  }
+  ASSERT_EQ(get_stamp_count(), stamp_count);
+  swap_disks(group);
+  ASSERT_GT(simulator_.get_counter_total("probe_cluster_record_restored"), 0);
+  run_repair();
+  start_node();
+  EXPECT_TRUE(nodes_.back().read_file(inode) == contents_);
+}
+
 TEST_F(SwappedDiskTest, NoLeaderIsElectedWithoutTheReplicasOfTheClusterRecord) {
   start_cluster(1, 6);
   const InodeId inode = write_file("large", contents_);

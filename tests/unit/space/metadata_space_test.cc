@@ -106,10 +106,12 @@ class FullDiskCatchUpTest : public MetadataSpaceTest {
     for (const DiskId disk : {0, 1})
       simulator_.get_network().partition(fixture_.get_block_server(disk).get_host(),
                                          fixture_.get_block_server(2).get_host());
+    const uint64_t term_count = simulator_.get_counter_total("leader_term_count");
     for (const DiskId disk : {0, 1, 2}) fixture_.get_block_server(disk).restart();
     for (const auto& member : fixture_.get_members()) member->get_process().restart();
-    // Its check of the settings takes 2 s.
+    // Its check of the settings takes 2 s. A leader in this interval could free space on disk 0.
     simulator_.run_for(3s);
+    EXPECT_EQ(simulator_.get_counter_total("leader_term_count"), term_count);
     fixture_.get_block_server(2).crash();
     simulator_.get_network().heal_all();
     simulator_.run_for(60s);
