@@ -417,13 +417,12 @@ TEST_F(SizePublicationTest, RecallWaitsOnlyForTheBlocksThatPrecedeIt) {
 
 TEST_F(SizePublicationTest, StatWaitsForAWriteThatHasStalledInTheLog) {
   get_attributes(watcher_);
-  // A stall of a whole kWriterRecallInterval could have the writer expelled.
-  simulator_.run_for(kWriterRecallInterval / 2);
+  simulator_.run_for(LeaseTiming(simulator_.get_config()).base_period);
   start_writers();
   get_attributes(watcher_);
   partition_from_disks(first_writer_);
   start_write(first_writer_, 200);
-  simulator_.run_for(kWriterRecallInterval / 2 + 100ms);
+  simulator_.run_for(LeaseTiming(simulator_.get_config()).base_period + 100ms);
   const auto stat = start_stat(watcher_);
   simulator_.run_for(100ms);
   network_.heal_all();
