@@ -116,13 +116,12 @@ void run_agent_launcher(const std::function<void()>& run_agent) {
 
 bool KernelAgent::is_idle() {
   if (!mutex_.is_idle()) return false;
-  while (process_ && finished_sequence_ != last_sequence_) {
-    AgentResult result;
-    const ssize_t size = recv(process_->socket.native_handle(), &result, sizeof(result), MSG_DONTWAIT);
-    if (size < 0 && errno == EAGAIN) return false;
-    if (size <= 0) process_.reset();
-    finished_sequence_ = result.sequence;
-  }
+  if (!process_ || !has_pending_result_) return true;
+  AgentResult result;
+  const ssize_t size = recv(process_->socket.native_handle(), &result, sizeof(result), MSG_DONTWAIT);
+  if (size < 0 && errno == EAGAIN) return false;
+  if (size <= 0) process_.reset();
+  has_pending_result_ = false;
   return true;
 }
 
@@ -131,15 +130,15 @@ Task<Result<AgentResult>> KernelAgent::run_command(AgentOperation operation, Age
   const Mutex::Permit lock = co_await mutex_.acquire();
   // A cancelled command still runs. Further ones would fill the socket while it blocks.
   AgentResult result;
-  if (process_ && finished_sequence_ != last_sequence_ &&
-      !co_await receive_packet(process_->socket, &result, sizeof(result)))
+  if (process_ && has_pending_result_ && !co_await receive_packet(process_->socket, &result, sizeof(result)))
     process_.reset();
-  finished_sequence_ = last_sequence_;
+  has_pending_result_ = false;
   if (!process_) {
     CO_ASSIGN_OR_RETURN(process_, co_await launcher_.launch_agent());
   }
   environment_.count_event("agent_command_count");
-  const AgentCommand command{operation, entry, target, ++last_sequence_};
+  const AgentCommand command{operation, entry, target};
+  has_pending_result_ = true;
   const bool is_running =
       send(process_->socket.native_handle(), &command, sizeof(command), MSG_DONTWAIT | MSG_NOSIGNAL) > 0 &&
       co_await receive_packet(process_->socket, &result, sizeof(result));
@@ -147,7 +146,7 @@ Task<Result<AgentResult>> KernelAgent::run_command(AgentOperation operation, Age
     process_.reset();
     co_return make_error(ClusterError::kConflict, "the agent process has ended");
   }
-  finished_sequence_ = result.sequence;
+  has_pending_result_ = false;
   if (result.error_number == ENODEV) launcher_.report_unreachable_mount();
   if (result.is_process_exiting) process_.reset();
   if (result.error_number != 0) co_return make_error(result.error_number);

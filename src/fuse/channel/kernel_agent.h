@@ -84,8 +84,8 @@ class KernelAgent {
   AgentLauncher& launcher_;
   Mutex mutex_;
   std::optional<AgentLauncher::Agent> process_;
-  uint64_t last_sequence_ = 0;
-  uint64_t finished_sequence_ = 0;
+  // The result of the last command has not been received.
+  bool has_pending_result_ = false;
 };
 
 }  // namespace gyrefs::fuse
