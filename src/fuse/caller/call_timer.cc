@@ -118,9 +118,7 @@ bool add_boundaries(CallState& call, const Request& request, Duration idle_time,
     ++boundaries.first_request_count;
   }
   boundaries.idle_time += idle_time;
-  const int max_count = call.stall_end <= call.start_time ? 0
-                        : is_late                         ? kMaxLateFirstRequestCount
-                                                          : kMaxFirstRequestCount;
+  const int max_count = !call.has_stalled() ? 0 : is_late ? kMaxLateFirstRequestCount : kMaxFirstRequestCount;
   return boundaries.first_request_count <= max_count && boundaries.symlink_count <= kMaxSymlinkCount &&
          boundaries.idle_time <= CallTimer::kStallDuration;
 }
@@ -162,8 +160,7 @@ TimePoint CallTimer::begin_request(const Request& request, CallState& call, Time
     const bool is_same_call =
         continues_call && add_boundaries(call, request, idle_time, now >= call.start_time + timeout_);
     if (!is_same_call && begin > call.stall_end + kStallDuration) {
-      if (call.stall_end > call.start_time)
-        call.ambiguous_calls.push_back({call.start_time, call.boundaries.idle_time});
+      if (call.has_stalled()) call.ambiguous_calls.push_back({call.start_time, call.boundaries.idle_time});
       start_call(call, begin);
     }
   }

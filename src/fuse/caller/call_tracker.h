@@ -100,6 +100,11 @@ class CallTracker {
   auto inspect_caller(const Request& request, auto inspect) {
     return inspect_thread(request.header.uid, request.header.pid, request.deadline, std::move(inspect));
   }
+  // inspect_thread for the thread of `header`, whose request may have been answered.
+  auto inspect_sender(const fuse_in_header& header, Duration timeout, auto inspect) {
+    return inspect_thread(header.uid, header.pid, environment_.runtime.get_time() + timeout,
+                          std::move(inspect));
+  }
   Task<Result<SystemCall>> get_system_call(const Request& request);
   // The same with a short timeout, for a thread that resolves a path and so may be in execve.
   Task<Result<SystemCall>> get_path_system_call(const Request& request);
@@ -117,7 +122,6 @@ class CallTracker {
     std::optional<uint64_t> replaced_entry_offset;
   };
 
-  Task<Result<std::optional<SendfileCall>>> find_sendfile_call(const Request& request);
   Task<> detect_stalled_sendfile(const Request& request);
   Task<> record_splice_pipe(const Request& request);
   RingState& get_ring_state(const Transfer& transfer) {

@@ -9,7 +9,6 @@
 #include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <climits>
