@@ -98,9 +98,13 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
   const auto entry = members_.find(incarnation);
   if (entry == members_.end()) return {};
   MemberLease& lease = entry->second;
+  // A member that advances its epoch receives the replies, so its next renewal acknowledges the current
+  // fences. During a series of expulsions, one with a long round trip never has the newest fence_epoch_.
+  const bool has_advanced_epoch = lease.acknowledged_epoch != 0 && view_epoch > lease.acknowledged_epoch &&
+                                  GYREFS_GUARD(renewal_epoch_progress);
   lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, view_epoch);
-  if ((GYREFS_GUARD(renewal_fence_epoch) && view_epoch < fence_epoch_) || !lease.expulsion_reason.empty())
-    return {};
+  const bool is_blocking_fence = view_epoch < fence_epoch_ && !has_advanced_epoch;
+  if ((GYREFS_GUARD(renewal_fence_epoch) && is_blocking_fence) || !lease.expulsion_reason.empty()) return {};
   const TimePoint now = environment_.runtime.get_time();
   const bool is_bounded = lease.role == MemberRole::kManager;
   const Duration duration = is_bounded ? leader_lease_end - now : timing_.node.duration;

@@ -46,7 +46,7 @@ class LeaseTable {
   // Assumes that an earlier term has just renewed every lease.
   LeaseTable(const Environment& environment, const ClusterView& view);
 
-  // A renewal is granted only to a holder that has applied this epoch.
+  // A renewal is granted only to a holder that has applied this epoch, or to a member that advances its own.
   Epoch get_fence_epoch() const { return fence_epoch_; }
   bool is_fencing() const { return !fences_.empty(); }
   const std::map<Incarnation, MemberLease>& get_members() const { return members_; }

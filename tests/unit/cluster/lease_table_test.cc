@@ -52,6 +52,26 @@ TEST_F(LeaseTableTest, MemberThatNeverAppliesTheViewDoesNotBlockTheFence) {
   EXPECT_EQ(view_.get_state(expelled_), MemberState::kFenced);
 }
 
+// Each renewal of the node acknowledges the view before the newest expulsion.
+TEST_F(LeaseTableTest, MemberThatLagsOneExpulsionBehindKeepsItsLease) {
+  const Incarnation lagging = cluster_.get_node(1).get_incarnation();
+  const Member departing_member = view_.members.at(lagging);
+  for (Duration elapsed{}; elapsed < 2 * simulator_.get_config().lease_duration; elapsed += 200ms) {
+    const Incarnation departing = view_.next_incarnation++;
+    view_.members[departing] = departing_member;
+    commit_view();
+    const Epoch applied_epoch = view_.epoch;
+    table_->request_expulsion(departing, kLeaveReason, false);
+    commit_view();
+    const TimePoint leader_lease_end = cluster_.find_leader()->get_process().get_time() + 3s;
+    table_->renew_member(view_.leader, view_.epoch, leader_lease_end);
+    table_->renew_member(lagging, applied_epoch, leader_lease_end);
+    simulator_.run_for(200ms);
+    table_->advance_renewal_ages(200ms);
+  }
+  EXPECT_EQ(view_.get_state(lagging), MemberState::kActive);
+}
+
 TEST_F(LeaseTableTest, BlockServerGetsNoLeaseBeforeItHasAppliedTheFence) {
   EXPECT_EQ(table_->renew_disk(0, {.boot_id = 1}, previous_epoch_), 0s);
   EXPECT_GT(table_->renew_disk(0, {.boot_id = 1}, view_.epoch), 0s);
