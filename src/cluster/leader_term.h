@@ -87,9 +87,9 @@ class LeaderTerm final : private ViewPolicy {
   JoinQueue joins_;
   // The time for which this term has served, without the time in which the process did not run.
   Duration serving_duration_{};
-  // The members and joining nodes that have reached this term.
-  std::set<uint64_t> caller_join_ids_;
-  // The names of the block servers that have reached it.
+  // For the join id of each member or joining node, serving_duration_ at its last request to this term.
+  std::map<uint64_t, Duration> last_request_times_;
+  // The names of the block servers that have reached this term.
   std::set<std::string> caller_server_names_;
   TimePoint earliest_handover_time_ = TimePoint::min();
   bool is_handover_requested_ = false;

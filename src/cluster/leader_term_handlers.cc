@@ -16,7 +16,7 @@ TimePoint LeaderTerm::get_poll_deadline(int64_t max_wait_time) const {
 
 Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinClusterRequest& request) {
   CO_ASSIGN_OR_RETURN(const Member member, decode_member(request.member()));
-  caller_join_ids_.insert(member.join_id);
+  last_request_times_[member.join_id] = serving_duration_;
   proto::JoinClusterReply reply;
   if (find_joined_member(view_, member.join_id) == kNoIncarnation) {
     reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
@@ -69,7 +69,7 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
     if (!is_active()) return true;
     return !request.has_given_up_lease() && (view_.epoch > request.view_epoch() || must_give_up_lease());
   };
-  caller_join_ids_.insert(request.join_id());
+  last_request_times_[request.join_id()] = serving_duration_;
   proto::RenewMemberLeaseReply reply;
   if (is_active()) reply.set_lease_duration(accept_renewal(request).count());
 
@@ -175,7 +175,13 @@ Task<Result<proto::ReleaseLeaseReply>> LeaderTerm::handle(const proto::ReleaseLe
 Task<Result<proto::ReportWaitingNodesReply>> LeaderTerm::handle(
     const proto::ReportWaitingNodesRequest& request) {
   std::set<uint64_t> missing_ids(request.join_ids().begin(), request.join_ids().end());
-  std::erase_if(missing_ids, [this](uint64_t join_id) { return caller_join_ids_.contains(join_id); });
+  // If only the replies are lost, an open connection still delivers a node's first requests.
+  std::erase_if(missing_ids, [this](uint64_t join_id) {
+    const auto entry = last_request_times_.find(join_id);
+    return entry != last_request_times_.end() &&
+           (serving_duration_ - entry->second < get_isolation_timeout(timing_) ||
+            !GYREFS_GUARD(waiting_node_request_age));
+  });
   size_t renewing_count = 0;
   for (const auto& [incarnation, member] : view_.members) {
     if (member.role == MemberRole::kManager) {

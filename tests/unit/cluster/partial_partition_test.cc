@@ -20,6 +20,25 @@ class PartialPartitionTest : public ClusterScenario {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartialPartitionTest, kScenarioSeeds);
 
+// The term receives one renewal from each node, and refuses it because of its old epoch.
+TEST_P(PartialPartitionTest, NewLeaderWhoseRepliesReachNoNodeGivesUpItsRole) {
+  // This one campaigns first.
+  MemberProcess& successor = *list_standby_managers()[0];
+  const uint64_t term_count = simulator_.get_counter_total("leader_term_count");
+  get_leader().get_process().crash(CrashKind::kPowerLoss);
+  ASSERT_LT(
+      checker_.run_until([&] { return simulator_.get_counter_total("leader_term_count") > term_count; }, 10s),
+      10s);
+  for (size_t index = 0; index < kNodeCount; ++index)
+    get_network().partition_one_way(successor.get_host(), cluster_.get_node(index).get_host());
+  checker_.run_for(30s);
+  EXPECT_NE(cluster_.find_leader(), &successor);
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    MemberProcess& node = cluster_.get_node(index);
+    EXPECT_TRUE(node.is_joined() && node.get_membership().has_lease()) << node.get_host();
+  }
+}
+
 TEST_P(PartialPartitionTest, NewLeaderThatNoNodeReachesGivesUpItsRoleAndExpelsNoNode) {
   // This one campaigns first.
   MemberProcess& unreachable_manager = *list_standby_managers()[0];
