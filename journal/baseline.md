@@ -4,7 +4,7 @@ The tag `baseline` is commit `6a4cbf77ec8d880eb9bb2637a8b7adc25783637d`, the fir
 It builds from a clean checkout with `scripts/build`. To measure it, give its executable as the `binary` of a
 system in a plan (`bench/README.md`).
 
-The machine is that of `docs/performance.md`: 16 nodes, 6 block servers. Run 1 preceded all tuning, on another
+The machine is that of [the earlier measurements](earlier-measurements.md): 16 nodes, 6 block servers. Run 1 preceded all tuning, on another
 virtual machine of the same type. Runs 2 and 3 alternated with commit `72a5ed9`.
 
 | Measure | Run 1 | Run 2 | Run 3 |

@@ -21,7 +21,7 @@ Only the last was built. The others were rejected by reading.
 | A writer that sees a future time resets it as `utimes` does, under the write token of the whole file | Correct, but with one node permanently ahead, each of its writes makes 699 others take that token. It then needs an election and a rate limit, and the time is frozen again within that limit. |
 | **Order by (step count, wall time)** | Chosen. The maximum stays, over a pair that never decreases. A node that sees a lead above `max_clock_skew` increments the count and uses its own clock. No message, token or timer is added, and stored times have the count 0. |
 
-A first draft stored the monotonic time and its lead over the clock. That shows each writer's raw clock for as long as the lead lasts, so a skew of 1 ms would set
+A first design, not built, stored the monotonic time and its lead over the clock. That shows each writer's raw clock for as long as the lead lasts, so a skew of 1 ms would set
 the time of that file back for a year. The pair keeps times increasing after the step.
 
 ## Traps

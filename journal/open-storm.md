@@ -40,11 +40,22 @@ A relay process on each mount merges the messages of its ranks, and each rank ge
 an address space are another workload. One machine has too few process ids for 89,600 ranks, so `--processes-per-mount` lets a process run several in turn.
 700 x 128 ranks in 700 such processes verified every byte on tmpfs. They have not run with one process each.
 
+## At full size
+
+`d6fd493` alternated with all changes of this version on an idle machine with 32 cores, so these figures include the removal of the append confirmations. Each cell has three runs, in seconds. The timed build lacked the later fixes of lost locks, of the mount point's flag and of the [lease renewals](false-expulsions.md).
+
+| | `d6fd493` | With the changes |
+|---|---|---|
+| 192 x 128 ranks that only open: last open | 2.79, 2.63, 2.68 | 1.45, 1.29, 1.35 |
+| The same with three steps: last open | 13.14, 12.71, 12.85 | 3.90, 3.14, 5.05 |
+| Its last close | 13.85, 13.14, 13.14 | 8.64, 8.42, 8.68 |
+| 700 x 24 ranks with four writes of 4 KiB, disks of 2 GiB: median open | Not run | 3.46, 3.30, 4.01 |
+| Its last open | Over 30 in an earlier run | 24.45, 8.70, 13.43 |
+| Its last close | | 55.34, 23.27, 28.44 |
+
+An independent, model-labelled trial ran remote renames, unlinks, `chmod`, truncations and a node kill beside over 30,000 reused lookups in each fault-free run, and found no stale result.
+
 ## Not done
 
-- The chosen lookup is not merged: it is `patches/lookup-of-an-open-file.patch`, on `fd986d46`. On `4d5983f5`, it passes the three tests that the prototype fails. Its
-  unit tests and its guard have not been run.
-
-- 192 x 128 and 700 x 24 ranks have not been timed with these changes.
-- With 700 x 24 ranks and four writes of 4 KiB, some opens exceeded 30 s, with the prototypes too. The cause is unknown. One untested lead: each `O_RDWR`
-  open sends the file's metanode two exact queries of its own, which a node could share now that its lookups are no longer serial.
+Both targets of 3 s are missed, and neither run was profiled. At 700 x 24 the whole job is slow and varies by a factor of 2.4, so the opens may only be queued behind the writes.
+One untested lead: each `O_RDWR` open sends the file's metanode two exact queries of its own, which a node could share now that its lookups are no longer serial.

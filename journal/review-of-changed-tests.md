@@ -55,3 +55,7 @@ One run each, on local clusters at `852ef43a`.
 | `st_blocks` | 120 files with random writes, truncations and `fallocate` from two nodes; `tar --sparse` | Each file that looks sparse has a hole, and the extracted files are equal. |
 | Racing creations | 12 threads on 6 mounts, 1,500 names, half with `O_EXCL`; six kills of the node that had created the directory | One inode for each name, at most one exclusive winner, and none only if the killed node's call failed. No other error on a surviving node. |
 | io_uring | fio on three nodes, interleaved in one growing file, in six configurations, verified from other nodes. Batches of 8 appends or positional writes, also with equal data. | No refusal, short count or wrong byte. |
+
+Two later changes were checked separately by a model that had not made them. `test_unlock_from_the_end_of_a_deleted_file_ends_the_refusal` now expects exactly 0 and then EIO
+from its two partial unlocks, which is the new contract, and keeps its assertions of the stop. The three deleted `ConcurrentExchangeTest` cases used callers without a thread id, whose refusal
+`test_caller_outside_the_pid_namespace_is_refused` asserts.

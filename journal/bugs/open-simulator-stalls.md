@@ -78,3 +78,8 @@ A leader that no node reaches is meant to resign. We did not trace why this one 
 
 Found in the same run, with `--wide-stripes`. The faults ended at 12.7 s, no process logged anything afterwards, and the operations in progress did not finish in 60 s. The run wrote 518 MB to the disks and had 481 repeated reads,
 so a long operation is as likely as a hang. It passes on f515fb9 and c238bc7. We did not trace it, and cannot exclude a regression.
+
+## After the request leases
+
+The removal of the confirmations changed the simulator's timing, and all four seeds now pass on other paths. That fixes nothing. A stall that matches seed 19009127 has a
+[directed test and a fix](../false-expulsions.md). The other three have no reproduction on the current code; `d6fd493` still shows them.

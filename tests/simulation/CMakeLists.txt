@@ -20,13 +20,11 @@ add_test(NAME simulation_with_idle_locks COMMAND simulate --seed 7500 --seeds 10
 add_test(NAME simulation_with_wide_stripes COMMAND simulate --seed 8000 --seeds 24 --wide-stripes)
 add_test(NAME simulation_with_full_disks_and_a_slow_disk
          COMMAND simulate --seed 9000 --seeds 12 --fill-metadata --lasting-slow-disk)
-# Expected failures: the violation of a known issue counts as skipped.
-add_test(NAME known_issue_seed_14100841 COMMAND simulate --seeds 1 --seed 14100841 --delays)
-add_test(NAME known_issue_seed_19000608 COMMAND simulate --seeds 1 --seed 19000608)
-add_test(NAME known_issue_seed_19009127 COMMAND simulate --seeds 1 --seed 19009127)
-add_test(NAME known_issue_seed_19407074 COMMAND simulate --seeds 1 --seed 19407074 --wide-stripes)
-set_tests_properties(known_issue_seed_14100841 known_issue_seed_19000608 known_issue_seed_19009127
-                     known_issue_seed_19407074 PROPERTIES SKIP_RETURN_CODE 1)
+# These seeds have stalled in an earlier version.
+add_test(NAME simulation_seed_14100841 COMMAND simulate --seeds 1 --seed 14100841 --delays)
+add_test(NAME simulation_seed_19000608 COMMAND simulate --seeds 1 --seed 19000608)
+add_test(NAME simulation_seed_19009127 COMMAND simulate --seeds 1 --seed 19009127)
+add_test(NAME simulation_seed_19407074 COMMAND simulate --seeds 1 --seed 19407074 --wide-stripes)
 foreach(guard dead_token_retention append_sequence close_marker fence rebuild_gate
             revoke_flush silent_holder disk_sync write_log_wait write_replay
             write_sequence kept_extents background_repair)

@@ -1,4 +1,4 @@
-"""Promises that the block servers do not keep. See the known issues in the README."""
+"""Promises that the block servers do not keep. See docs/known-issues.md."""
 
 import os
 import re

@@ -1,4 +1,4 @@
-"""Promises that `gyrefs format` does not keep. See the known issues in the README."""
+"""Promises that `gyrefs format` does not keep. See docs/known-issues.md."""
 
 import command_input_support
 import pytest

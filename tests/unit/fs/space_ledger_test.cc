@@ -105,7 +105,7 @@ void partition_last_block_server(CapacityCluster& cluster) {
   }
 }
 
-// Expected failure. See the known issues in the README.
+// Expected failure. See docs/known-issues.md.
 TEST(SpaceLedgerTest, OverwritesUseTheCapacityOfAPartitionedBlockServer) {
   constexpr uint64_t kBlockSize = 12 * kKiB;
   CapacityCluster cluster({.disk_size = 8 * kMiB});

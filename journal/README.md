@@ -1,0 +1,151 @@
+# Journal
+
+Each entry has a problem, the options that were tried with their numbers, and the reason for the choice. An entry describes the code of its
+time, and the [manual](../README.md#documentation) describes today's. The [bugs](bugs/README.md) have an index of their own.
+
+## Design decisions, measurements and tests
+
+- [Access times](access-times.md)
+- [One rule for ambiguous io_uring writes](ambiguous-io-uring-writes.md)
+- [The file position after an append](append-position.md)
+- [What real software found](application-compatibility.md)
+- [Authentication](authentication.md)
+- [Authorization at the metanode](authorization.md)
+- [The baseline](baseline.md)
+- [How the forecast benchmark measures](benchmark-method.md)
+- [Inspecting callers without blocking the event loop](caller-inspection.md)
+- [Errors and expulsion inside a node](cancellation-and-errors.md)
+- [Space for a catch-up](catch-up-space.md)
+- [The checkpoint on 96 one-core machines](checkpoint-on-many-machines.md)
+- [Reading a checkpoint back through a new metanode](checkpoint-read-back.md)
+- [Settings that the cluster holds, and disk format 2](cluster-settings.md)
+- [Starting hundreds of machines at once](cold-start.md)
+- [The speed of the forecast cycle after the exactness changes](cycle-regression.md)
+- [Damage beyond the fault tolerance, and its repair](damage-and-repair.md)
+- [One data mover, executed by the block servers](data-mover.md)
+- [The differential test](differential-test.md)
+- [Cached directory entries after a remote rename](directory-entries.md)
+- [A blank disk counts as down](disk-admission.md)
+- [Changing the disks of a running cluster](disk-changes.md)
+- [One state for each disk](disk-health.md)
+- [Disk I/O without io_uring](disk-io.md)
+- [Outdated and foreign disks are detected by stamps](disk-stamps.md)
+- [Measurements on one machine up to `d6fd493`](earlier-measurements.md)
+- [An unmounted daemon stops, and its mount point stays immutable](end-of-a-mount.md)
+- [Exact sizes and modification times](exact-sizes.md)
+- [Shorter stalls after the loss of a node](failover.md)
+- [False expulsions, and a leader that no node hears](false-expulsions.md)
+- [Fault tests with real processes](fault-testing.md)
+- [Deleting a large file](file-deletion.md)
+- [File times after a wrong clock](file-times.md)
+- [Races in the system tests](flaky-tests.md)
+- [A node that keeps failing](flapping-nodes.md)
+- [Checksums of RPC frames](frame-checksums.md)
+- [The kernel's cached file size](fuse-cached-size.md)
+- [flock and the asynchronous RELEASE](fuse-flock-release.md)
+- [The layout of the FUSE adapter](fuse-layout.md)
+- [Which thread talks to /dev/fuse](fuse-threads.md)
+- [Fuzzing the decoders](fuzzing.md)
+- [Detection of disabled guards](guard-detection.md)
+- [What io_uring does to a direct I/O file](io-uring-requests.md)
+- [Wait cycles through kernel locks](kernel-wait-cycles.md)
+- [A failed call has no later effect](late-effects.md)
+- [The cluster manager's lease](leader-election.md)
+- [Starting and stopping a local cluster](local-cluster-launcher.md)
+- [File leases and locks on directories](local-kernel-locks.md)
+- [Long runs of the fault tests up to `d6fd493`](long-runs.md)
+- [Reports of lost data and lost metadata](loss-reports.md)
+- [A lost lock stops the mount, and uncontended locks are reclaimed](lost-locks-stop-the-mount.md)
+- [Many nodes on one metanode](many-nodes.md)
+- [The bytes of small writes and small files](metadata-encoding.md)
+- [Metadata that grows into the data area](metadata-growth-design.md)
+- [Where B+tree pages and the allocation state live](metadata-in-versioned-blocks.md)
+- [Full and lost metadata](metadata-limits.md)
+- [Leak-free checkpoints without a reservation write](metadata-page-leaks.md)
+- [Reserving metadata space](metadata-reservations.md)
+- [The in-memory form of the metadata B+tree](metadata-tree.md)
+- [What is sent to the metanode, and what moves the role](metanode-requests.md)
+- [Where the metanode role goes](metanode-role.md)
+- [One metanode update for each write, or logged batches](metanode-updates.md)
+- [Mounting at boot](mount-at-boot.md)
+- [Races on names](name-races.md)
+- [Draining to a narrower stripe](narrowing-drain.md)
+- [Node ids, and the agent that corrects the kernel](node-ids.md)
+- [Spreading the pages of a large object](object-partitions.md)
+- [Observability](observability.md)
+- [Old kernels](old-kernels.md)
+- [The opens at the start of a job](open-storm.md)
+- [Page reads that block a notification](page-reads.md)
+- [A region table that no leader loads](paged-region-table.md)
+- [Leases in a paused machine](paused-machines.md)
+- [Placement by load](placement-by-load.md)
+- [Moving metadata between disks](placement-groups.md)
+- [Platform assumptions](platform-assumptions.md)
+- [Portable packages](portable-packages.md)
+- [Reserving space for fallocate](preallocation.md)
+- [Several ranks on one mount](ranks-on-one-mount.md)
+- [The rebuild on separate machines](rebuild-on-many-machines.md)
+- [Recovering a region whose record is lost](record-recovery.md)
+- [One region table with live byte ranges](region-table.md)
+- [Readers that survive an expulsion](reopened-files.md)
+- [Request leases again, and an unknown outcome for aborted calls](request-leases.md)
+- [Restarts without verification](restart-verification.md)
+- [Review of the tests that changed for 0.5.0](review-of-changed-tests.md)
+- [Runtime and RPC](runtime.md)
+- [From 8 to 703 machines](scale-out.md)
+- [Self-verifying sectors and row-by-row coding](sector-format.md)
+- [Block servers allocate their own disks](shard-table.md)
+- [One mechanism for each job](shared-mechanisms.md)
+- [Sizes that a call shows before a kernel has them](shown-sizes.md)
+- [The whole-cluster simulation](simulation.md)
+- [One node writing alone](single-writer.md)
+- [Failure groups, host names and addresses of a real site](site-addresses.md)
+- [Watchers that nobody waits for](size-marker.md)
+- [Writing around a slow block server](slow-block-server.md)
+- [Small reads](small-reads.md)
+- [Packing small runs](small-run-packing.md)
+- [The cost of small durable writes](small-write-cost.md)
+- [One ledger of space](space-ledger.md)
+- [Calls that the kernel splits](split-calls.md)
+- [Large reads on many small machines](streaming-reads.md)
+- [Writes that do not wait for the metanode](streaming-writers.md)
+- [Stripe classes](stripe-classes.md)
+- [The forecast cycle with wide stripes on many machines](stripes-on-many-machines.md)
+- [Stripes on one machine](stripes-on-one-machine.md)
+- [The supervisor process](supervisor.md)
+- [One timeout for each system call](system-call-deadline.md)
+- [All nodes read one file](terrain-reads.md)
+- [Duration of the test command](test-duration.md)
+- [Independent test of lost locks, request leases and unmounts](test-of-lost-locks.md)
+- [Test of disk admission and disk stamps](test-of-swapped-disks.md)
+- [ETXTBSY across nodes](text-busy.md)
+- [Extensions that time out](timed-out-extensions.md)
+- [Which ranges to grant and to revoke](token-grant-policy.md)
+- [The token protocol: streams, and a table that only releases can lower](token-protocol.md)
+- [Purging tombstones by generations](tombstone-purge.md)
+- [Rebuild and repair around unreadable rows](unreadable-rows.md)
+- [Unreadable sectors and corrupt log batches](unreadable-sectors.md)
+- [Leases on a clock that NTP does not slew](unslewed-clock.md)
+- [Refusing daemons and callers that cannot be corrected](unsupported-callers.md)
+- [Versioned blocks: a circular log on each block server](versioned-blocks.md)
+- [Distributing views and renewing leases](view-distribution.md)
+- [Waits for application threads have no timeout](waits-without-timeout.md)
+- [When a write returns](write-acknowledgement.md)
+- [Log, copies or erasure coding, by write size](write-size-thresholds.md)
+
+## Experiments that were not merged
+
+- [Additions to other entries](not-merged/additions-to-other-entries.md)
+- [Call relays](not-merged/call-relays.md)
+- [Commits in flight, and shared requests](not-merged/commits-in-flight.md)
+- [A data plane on several cores](not-merged/data-plane.md)
+- [Several commits in flight on a block server](not-merged/disk-log-commits.md)
+- [Node speed: the totals](not-merged/node-speed.md)
+- [One durable phase for a write](not-merged/one-durable-phase.md)
+- [The preload library](not-merged/preload-library.md)
+
+## Patches
+
+Each is named in an entry, with its base commit.
+
+- [mount-off-the-event-loop.patch](patches/mount-off-the-event-loop.patch)
