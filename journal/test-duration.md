@@ -108,3 +108,15 @@ includes that header too. The two sources that need `<sys/mount.h>` are now outs
 
 Building the packages is not enough. The first run of `scripts/check-package` could not mount, because the bundled libfuse 3.18 rejects the option `atime`,
 which Debian's 3.14 accepts. The `package` stage therefore also runs a forecast cycle.
+
+## The first whole run of the split gate
+
+`253dfb8f` passed in 1,215 s on 32 idle cores, with a mostly cold compiler cache. `d6fd493` took 1,451 s with a warm one and more sanitizer stages.
+
+| Part | Seconds |
+|---|---|
+| Builds, unit tests, simulations, models, lint, includes and packages | About 550 |
+| 1,300 system tests of the release build, 24 at a time | 359 |
+| 88 of them under ASan; under TSan | 146; 153 |
+
+Each sanitizer stage waited for one test of `test_restart.py`, which takes 130 s, where the next takes 50 s. That file now runs under the sanitizers only in the extended stages.
