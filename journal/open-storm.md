@@ -57,8 +57,8 @@ An independent, model-labelled trial ran remote renames, unlinks, `chmod`, trunc
 
 ## Not done
 
-The chosen lookup was merged as `e0c78bdf` and then reverted, as a suspect for [a wrong result](bugs/zeros-during-marker-transitions.md). It is
-`patches/lookup-of-an-open-file.patch`, on `51b5908c`. The figures above include it, and the code without it has not been timed at full size.
+The chosen lookup was merged as `e0c78bdf`, and reverted as a suspect for [a wrong result](bugs/zeros-during-marker-transitions.md). That failure then occurred without it, so it
+was applied again. The figures above include it.
 
 Both targets of 3 s are missed, and neither run was profiled. At 700 x 24 the whole job is slow and varies by a factor of 2.4, so the opens may only be queued behind the writes.
 One untested lead: each `O_RDWR` open sends the file's metanode two exact queries of its own, which a node could share now that its lookups are no longer serial.
