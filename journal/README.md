@@ -148,5 +148,4 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 
 Each is named in an entry, with its base commit.
 
-- [lookup-of-an-open-file.patch](patches/lookup-of-an-open-file.patch)
 - [mount-off-the-event-loop.patch](patches/mount-off-the-event-loop.patch)

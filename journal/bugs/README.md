@@ -292,4 +292,4 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Zero-copy sends had no fallback](zero-copy-without-fallback.md)
 - [ZERO_RANGE erased data and then failed on a full file system](zero-range-on-full-file-system.md)
 - [A large ZERO_RANGE reserved space beyond a truncation](zero-range-reserves-beyond-truncation.md)
-- [`sendfile` returned zeros during changes of the size marker (open)](zeros-during-marker-transitions.md)
+- [`sendfile` returned zeros after a `stat` had lowered the cached size](zeros-during-marker-transitions.md)

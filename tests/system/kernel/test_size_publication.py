@@ -7,7 +7,7 @@ import pytest
 from harness import MIB, open_descriptor, run_concurrently
 from size_publication_support import (BLOCK_SIZE, read_asynchronously, read_through_pipe,
                                       read_with_copy_file_range, read_with_sendfile)
-from system_calls import open_on_failing_node, submit_io_uring, submit_libaio
+from system_calls import get_cached_size, open_on_failing_node, submit_io_uring, submit_libaio
 
 pytestmark = pytest.mark.sanitizer
 
@@ -105,6 +105,27 @@ def test_stat_never_shows_the_end_of_a_write_that_did_not_extend(cluster):
 
         run_concurrently([write_pairs], background=[lambda descriptor=descriptor: check_size(descriptor)
                                                     for descriptor in descriptors])
+
+
+def test_stat_during_a_local_extension_does_not_lower_the_cached_size(cluster):
+    remote_path, path = cluster.get_paths("file")[:2]
+    with (open_descriptor(remote_path, os.O_WRONLY | os.O_CREAT) as remote,
+          open_descriptor(path) as local):
+        sizes = [os.pwrite(remote, b"r" * 100, 0)]
+
+        def extend_file():
+            for descriptor in [local, remote] * 100:
+                sizes.append(sizes[-1] + os.pwrite(descriptor, b"r" * 100, sizes[-1]))
+
+        def check_stat():
+            cached_size = get_cached_size(local)
+            path.stat()
+            assert get_cached_size(local) >= cached_size
+
+        def check_last_page():
+            assert b"\0" not in read_with_sendfile(local, sizes[-1] - 1)
+
+        run_concurrently([extend_file], background=[check_stat, check_stat, check_last_page])
 
 
 def test_each_overwrite_changes_the_times_once(cluster):
