@@ -237,7 +237,8 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--nodes", type=int, default=4)
     local.add_argument("--disk-size", default="4GiB")
     machines = modes.add_parser("machines")
-    machines.set_defaults(deploy=connect_machines, ranks_per_mount=1)
+    machines.set_defaults(deploy=connect_machines, ranks_per_mount=1, separate_server_count=0,
+                          separate_managers=False)
     machines.add_argument("--prefix", required=True)
     machines.add_argument("--count", type=int, required=True)
     machines.add_argument("--index", type=int, required=True, help="of this machine")

@@ -10,11 +10,14 @@ PREFIX<COUNT-1>. Copy the cluster key to KEY_FILE on each beforehand. The steps 
   resume   continues `faults` on machine 4, whose power you cut when DIRECTORY/power-loss-due appears there
   series   runs each of OPTIONS as a step of scale/series.py, to compare binaries on the same machines
 
-`faults` leaves its results in DIRECTORY/results on the first machine, for scale_check.py.
+`faults` leaves its results in DIRECTORY/results on the first machine, for scale_check.py. `series` leaves
+them in RESULT_DIRECTORY on each machine, for scale_report.py. Only Python's standard library is needed.
 """
 
 import argparse
+import math
 import os
+import resource
 from pathlib import Path
 
 from scale.machine import Machine
@@ -37,6 +40,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--ranks-per-mount", type=int, default=1)
     parser.add_argument("--separate-server-count", type=int, default=0,
                         help="for `series`: that many machines have only a block server, the others a node")
+    parser.add_argument("--separate-managers", action="store_true",
+                        help="for `series`: the last three machines have only a manager")
+    parser.add_argument("--result-directory", type=Path, help="for `series`; DIRECTORY/results by default")
+    parser.add_argument("--step-timeout", type=float, default=120,
+                        help="for `series`: seconds for the mounts, and for each phase of a benchmark")
+    parser.add_argument("--last-start", type=float, default=math.inf,
+                        help="for `series`: seconds after which only `down` steps start")
     parser.add_argument("--failure-group-count", type=int, help="by default one for each block server")
     parser.add_argument("--fault-times", type=float, nargs=3, default=[10, 30, 60],
                         metavar=("PAUSE", "POWER_LOSS", "KILL"), help="seconds into the checkpoint")
@@ -50,16 +60,18 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    # The first machine has two connections to every other one.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     machine = Machine(arguments)
     if arguments.step == "bench":
         os.execv(arguments.binary,
                  [arguments.binary, "bench", *arguments.options, *machine.get_benchmark_arguments()])
+    if arguments.step == "series":
+        raise SystemExit(not Series(machine, arguments.options).run_steps())
     procedure = Procedure(machine)
     if arguments.step == "up":
         procedure.set_up_cluster()
         procedure.disconnect()
-    elif arguments.step == "series":
-        Series(procedure).run_steps(arguments.options)
     elif arguments.step == "faults":
         procedure.run_with_faults()
     else:

@@ -1,4 +1,4 @@
-"""The daemons of one machine: a block server, a node or both, and on the first three machines a manager."""
+"""The daemons of one machine: a block server, a node, a manager, or several of them."""
 
 import argparse
 import contextlib
@@ -8,11 +8,13 @@ import signal
 import subprocess
 from pathlib import Path
 
-from commands import wait_until
+from commands import run_command, wait_until
 
 MANAGER_COUNT = 3
 MANAGER_PORT, BLOCK_SERVER_PORT, NODE_PORT, COORDINATOR_PORT, PROBE_PORT, RENDEZVOUS_PORT = range(7000, 7006)
+FIRST_METRICS_PORT = 7100
 MOUNT_TIMEOUT_SECONDS = 120
+STATFS_TIMEOUT_SECONDS = 10
 
 
 class Machine:
@@ -22,18 +24,27 @@ class Machine:
         self.hosts = [f"{arguments.prefix}{index}" for index in range(arguments.count)]
         self.host = self.hosts[self.index]
         server_count: int = arguments.separate_server_count
-        self.server_hosts = self.hosts[:server_count or None]
-        self.node_hosts = self.hosts[server_count:]
+        self.data_hosts = self.hosts[:-MANAGER_COUNT if arguments.separate_managers else None]
+        self.manager_hosts = self.hosts[len(self.data_hosts):] or self.hosts[:MANAGER_COUNT]
+        self.server_hosts = self.data_hosts[:server_count or None]
+        self.node_hosts = self.data_hosts[server_count:]
+        # Of the daemons.
+        self.binary: str = arguments.binary
         self.directory: Path = arguments.directory
         self.config_file = self.directory / "cluster.toml"
         self.mount = self.directory / "mount"
         self.output_directory = self.directory / "output"
         self.output_directory.mkdir(parents=True, exist_ok=True)
 
+    def exclude_hosts(self, hosts: set[str]) -> None:
+        """Omits `hosts` from later configurations and benchmarks."""
+        for role_hosts in self.manager_hosts, self.server_hosts, self.node_hosts:
+            role_hosts[:] = [host for host in role_hosts if host not in hosts]
+
     def format_disk(self, *toml_lines: str, forces_format: bool = False) -> None:
         lines = ['cluster_name = "scale-out"', f"key_file = {json.dumps(str(self.arguments.key_file))}",
                  *self.arguments.set, *toml_lines]
-        for host in self.hosts[:MANAGER_COUNT]:
+        for host in self.manager_hosts:
             lines += ["[[manager]]", f'name = "manager-{host}"', f'address = "{host}:{MANAGER_PORT}"']
         for index, host in enumerate(self.server_hosts):
             lines += ["[[block_server]]", f'name = "disk-{host}"', f'address = "{host}:{BLOCK_SERVER_PORT}"',
@@ -44,16 +55,18 @@ class Machine:
         self.mount.mkdir(exist_ok=True)
         self.config_file.write_text("\n".join(lines) + "\n")
         if self.host in self.server_hosts:
-            subprocess.run([self.arguments.binary, "format", self.config_file, f"disk-{self.host}",
-                            *["--force"] * forces_format], check=True, stdout=subprocess.DEVNULL)
+            run_command(self.binary, "format", self.config_file, f"disk-{self.host}",
+                        *["--force"] * forces_format)
 
-    def start_daemons(self) -> None:
-        if self.host in self.server_hosts:
+    def start_daemons(self, timeout_seconds: float = MOUNT_TIMEOUT_SECONDS) -> None:
+        """Starts those that do not run."""
+        daemons = self.find_daemons()
+        if self.host in self.server_hosts and "block-server" not in daemons:
             self.start_process("block-server", "block-server", self.config_file, f"disk-{self.host}")
-        if self.index < MANAGER_COUNT:
+        if self.host in self.manager_hosts and "manager" not in daemons:
             self.start_process("manager", "manager", self.config_file, f"manager-{self.host}")
-        if self.host in self.node_hosts:
-            self.start_node()
+        if self.host in self.node_hosts and "node" not in daemons:
+            self.start_node(timeout_seconds)
 
     def kill_daemons(self) -> None:
         process_ids = self.find_daemons().values()
@@ -75,24 +88,27 @@ class Machine:
                     process_ids[name] = process_id
         return process_ids
 
-    def start_node(self) -> None:
+    def start_node(self, timeout_seconds: float = MOUNT_TIMEOUT_SECONDS) -> None:
         """Returns when the mount works."""
         self.start_process("node", "mount", self.config_file, self.mount, f"--name={self.host}",
                            f"--listen={self.host}:{NODE_PORT}")
-        wait_until(self.is_mounted, f"a mount at {self.mount}", MOUNT_TIMEOUT_SECONDS)
+        wait_until(self.is_mounted, f"a mount at {self.mount}", timeout_seconds)
 
     def is_mounted(self) -> bool:
+        # A child process makes the call, because a mount without a cluster blocks it.
+        process = subprocess.Popen(["stat", "--file-system", "--format=%T", self.mount], text=True,
+                                   stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         try:
-            os.statvfs(self.mount)
-        except OSError:
+            return process.communicate(timeout=STATFS_TIMEOUT_SECONDS)[0].startswith("fuse")
+        except subprocess.TimeoutExpired:
+            process.kill()
             return False
-        return self.mount.is_mount()
 
     def start_process(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
         """Runs `gyrefs ARGUMENTS`, with its output in NAME.out and NAME.log of the output directory."""
         path = self.output_directory / name
         with open(path.with_suffix(".out"), "a") as output, open(path.with_suffix(".log"), "a") as log:
-            process = subprocess.Popen([self.arguments.binary, *map(str, arguments)],
+            process = subprocess.Popen([self.binary, *map(str, arguments)],
                                        stdin=subprocess.DEVNULL, stdout=output, stderr=log)
         (self.directory / f"{name}.pid").write_text(str(process.pid))
         return process
@@ -108,8 +124,8 @@ class Machine:
             seconds[name] = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
         return seconds
 
-    def get_benchmark_arguments(self) -> list[str]:
-        ranks_per_mount = self.arguments.ranks_per_mount
+    def get_benchmark_arguments(self, ranks_per_mount: int | None = None) -> list[str]:
+        ranks_per_mount = ranks_per_mount or self.arguments.ranks_per_mount
         return [str(self.mount), f"--ranks-per-mount={ranks_per_mount}",
                 f"--first-rank={self.node_hosts.index(self.host) * ranks_per_mount}",
                 f"--rank-count={len(self.node_hosts) * ranks_per_mount}",

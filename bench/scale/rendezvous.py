@@ -4,11 +4,21 @@ import socket
 import socketserver
 import threading
 import time
+from collections import defaultdict
+from dataclasses import dataclass, field
 from pathlib import Path
 
 CONNECT_TIMEOUT_SECONDS = 120
 BARRIER_TIMEOUT_SECONDS = 300
 CLOCK_SAMPLE_COUNT = 30
+
+
+@dataclass
+class Exchange:
+    """A barrier at which each machine leaves a line, and which the first machine ends with its reply."""
+    lines: dict[int, str] = field(default_factory=dict)
+    reply: str = ""
+    has_reply: threading.Event = field(default_factory=threading.Event)
 
 
 class RendezvousServer(socketserver.ThreadingTCPServer):
@@ -22,8 +32,8 @@ class RendezvousServer(socketserver.ThreadingTCPServer):
         self.machine_count = machine_count
         self.lock = threading.Lock()
         self.barriers: dict[str, tuple[set[int], threading.Event]] = {}
-        # The last line that each machine has published.
-        self.values: dict[int, str] = {}
+        self.exchanges: defaultdict[int, Exchange] = defaultdict(Exchange)
+        self.exchange_changed = threading.Condition()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def wait_at_barrier(self, name: str, index: int) -> list[int]:
@@ -36,6 +46,26 @@ class RendezvousServer(socketserver.ThreadingTCPServer):
         return [] if event.wait(BARRIER_TIMEOUT_SECONDS) else sorted(
             set(range(self.machine_count)) - arrived_indices)
 
+    def wait_for_reply(self, sequence: int, index: int, line: str) -> str:
+        with self.exchange_changed:
+            exchange = self.exchanges[sequence]
+            exchange.lines[index] = line
+            self.exchange_changed.notify()
+        exchange.has_reply.wait()
+        return exchange.reply
+
+    def collect_lines(self, sequence: int, indices: set[int], timeout_seconds: float) -> dict[int, str]:
+        """Returns the lines of those of `indices` that arrive within `timeout_seconds`."""
+        with self.exchange_changed:
+            lines = self.exchanges[sequence].lines
+            self.exchange_changed.wait_for(lambda: indices <= lines.keys(), timeout_seconds)
+            return {index: line for index, line in lines.items() if index in indices}
+
+    def send_reply(self, sequence: int, reply: str) -> None:
+        """Follows collect_lines. Machines that arrive later get `reply` too."""
+        self.exchanges[sequence].reply = reply
+        self.exchanges[sequence].has_reply.set()
+
 
 class RequestHandler(socketserver.StreamRequestHandler):
     server: RendezvousServer
@@ -43,15 +73,13 @@ class RequestHandler(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         for line in self.rfile:
             reply = ""
-            match line.decode().strip().split(maxsplit=2):
+            match line.decode().strip().split(maxsplit=3):
                 case ["time"]:
                     reply = str(time.time_ns())
                 case ["barrier", name, index]:
                     reply = " ".join(map(str, self.server.wait_at_barrier(name, int(index))))
-                case ["fetch", index]:
-                    reply = self.server.values[int(index)]
-                case ["publish", index, *words]:
-                    self.server.values[int(index)] = " ".join(words)
+                case ["exchange", sequence, index, text]:
+                    reply = self.server.wait_for_reply(int(sequence), int(index), text)
                 case ["result", index, size]:
                     path = self.server.result_directory / f"{int(index)}.tar.xz"
                     path.write_bytes(self.rfile.read(int(size)))
@@ -92,11 +120,8 @@ class RendezvousClient:
         return {"min_clock_offset": max(server_time - end_time for _, server_time, end_time in samples),
                 "max_clock_offset": min(server_time - begin_time for begin_time, server_time, _ in samples)}
 
-    def publish_value(self, line: str) -> None:
-        self.send_request(f"publish {self.index} {line}")
-
-    def fetch_value(self, index: int) -> str:
-        return self.send_request(f"fetch {index}")
+    def exchange_line(self, sequence: int, line: str) -> str:
+        return self.send_request(f"exchange {sequence} {self.index} {line}")
 
     def upload_result(self, archive: bytes) -> None:
         self.send_request(f"result {self.index} {len(archive)}", archive)

@@ -1,137 +1,232 @@
 """Runs a list of steps in lockstep on all machines. Each step is one argument, with the quoting of a shell:
 
+  probe PROBE SLOT_SECONDS MIB VARIANT...
+                            runs that stripe_probe on the machines with a node or a block server
   up BINARY [TOML_LINE...]  kills the daemons, formats the disks again, and starts all daemons at once
-  bench ARGUMENT...         runs `gyrefs bench` of the last `up` in this series, or else of --binary
-  run COMMAND...            runs a command on every machine
-  first COMMAND...          runs a command on the first machine
+  restart BINARY            starts the daemons that have died since the `up` of an earlier series
+  forecast [OPTION...]      runs each phase of `gyrefs bench forecast`; see parse_forecast_options
+  bench ARGUMENT...         runs `gyrefs bench`
   down                      kills the daemons
 
-A step may contain {index}, {count}, {mount}, {config}, {binary}, and {start_time}, which is a Unix time
-shortly after its start. The first machine prints a summary, and appends the output and the counters of each
-machine to DIRECTORY/results/series.jsonl. It exits with 1 if a step has failed on any machine.
+The benchmarks are those of --binary, whichever version the daemons have. After a failure, the series
+continues at the next `up`, `probe` or `down`, without the machines that do not answer. The first machine
+prints a line for each step. Each machine stores its calls and counters in --result-directory.
 """
 
+import argparse
+import contextlib
 import json
-import os
 import shlex
+import socket
 import statistics
 import subprocess
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
-from commands import BenchmarkError, Metrics, run_command
+from commands import BenchmarkError
 
-from scale.procedure import Procedure
+from scale.counters import measure_cpu_speed, read_counters, read_round_trip_times, subtract_counters
+from scale.lockstep import Agreement, Lockstep
+from scale.machine import FIRST_METRICS_PORT, Machine
+from scale.records import Record, parse_timeline, save_records
+from scale.rendezvous import CONNECT_TIMEOUT_SECONDS
 
-START_DELAY_SECONDS = 5
-MAX_PRINTED_OUTPUT_SIZE = 1500
+# For the other machines, once the first one has arrived at a barrier.
+BARRIER_TIMEOUT_SECONDS = 30
+# The probe fills its file and connects to its peers meanwhile.
+PROBE_START_DELAY_SECONDS = 6
+MAX_LOG_LINE_COUNT = 20
+MAX_MESSAGE_LENGTH = 300
+# The monitor makes 200 calls a second. Only the longer ones are stored.
+MIN_STORED_MONITOR_LATENCY_US = 200_000
+MIN_WORD_COUNTS = {"probe": 5, "up": 2, "restart": 2, "forecast": 1, "bench": 2, "down": 1}
+
+Action = Callable[[Record], object]
+
+
+def parse_forecast_options(words: list[str]) -> tuple[argparse.Namespace, list[str]]:
+    """Also returns the other options, which are for the benchmark."""
+    parser = argparse.ArgumentParser("forecast", allow_abbrev=False)
+    parser.add_argument("--ranks-per-mount", type=int)
+    parser.add_argument("--mib", type=int, default=1000, help="of the checkpoint, for each node")
+    parser.add_argument("--terrain-mib", type=int, default=400, help="for each node, which reads that much")
+    parser.add_argument("--phases", default="prepare,terrain,checkpoint,verify")
+    parser.add_argument("--start-after", type=float, default=0,
+                        help="seconds after the start of the series, to meet a fault that is scheduled")
+    return parser.parse_known_args(words)
+
+
+def parse_step(step: str) -> list[str]:
+    words = shlex.split(step)
+    if not words or len(words) < MIN_WORD_COUNTS.get(words[0], len(words) + 1):
+        raise SystemExit(f"invalid step {step!r}\n{__doc__}")
+    if words[0] == "forecast":
+        parse_forecast_options(words[1:])
+    return words
+
+
+def summarize_output(record: Record) -> str:
+    if not record.output.startswith("{"):
+        return record.output.strip()
+    report = json.loads(record.output)
+    return " ".join(f"{name}={value:.0f}" for name, value in report.items() if name.endswith("_per_second"))
 
 
 class Series:
-    def __init__(self, procedure: Procedure) -> None:
-        self.procedure = procedure
-        self.machine = procedure.machine
-        self.barrier_count = 0
+    def __init__(self, machine: Machine, steps: list[str]) -> None:
+        self.machine = machine
+        self.arguments = machine.arguments
+        self.steps = [parse_step(step) for step in steps]
+        self.result_directory: Path = self.arguments.result_directory or machine.directory / "results"
+        self.result_directory.mkdir(parents=True, exist_ok=True)
+        self.timeline_path = machine.directory / "timeline.csv"
+        self.records: list[Record] = []
+        self.log_offsets = {path: path.stat().st_size for path in machine.output_directory.glob("*.log")}
+        self.lockstep = Lockstep(machine)
+        self.agreement = self.lockstep.wait_for_machines(CONNECT_TIMEOUT_SECONDS)
 
-    def wait_for_machines(self) -> None:
-        self.barrier_count += 1
-        self.procedure.wait_at_barrier(f"series_{self.barrier_count}")
+    def run_steps(self) -> bool:
+        """Returns false if a step has failed on any machine, or was skipped."""
+        results = [True]
+        for words in self.steps:
+            if (words[0] != "down" and self.agreement.elapsed_seconds > self.arguments.last_start
+                    or words[0] in ("forecast", "bench") and not results[-1]):
+                self.print_line(f"skipped: {shlex.join(words)}")
+                results.append(False)
+            else:
+                results.append(self.run_step(words))
+        if self.machine.index == 0:
+            # The server's threads send the last reply meanwhile.
+            time.sleep(0.5)
+        return all(results) and not self.agreement.excluded_indices
 
-    def read_counters(self) -> Metrics:
+    def run_step(self, words: list[str]) -> bool:
         machine = self.machine
-        counters = {f"{name}_cpu_seconds": seconds for name, seconds in machine.get_cpu_seconds().items()}
-        user, nice, system, _, _, *interrupts = map(int, Path("/proc/stat").read_text().split()[1:8])
-        counters["machine_cpu_seconds"] = (user + nice + system + sum(interrupts)) / os.sysconf("SC_CLK_TCK")
-        names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
-                         if line.startswith("Tcp:"))
-        counters["tcp_connection_count"] = int(values[names.index("ActiveOpens")])
-        if "node" in machine.find_daemons():
-            output = subprocess.run([machine.arguments.binary, "stats", "--json", machine.mount],
-                                    capture_output=True).stdout
-            for name, value in json.loads(output or "{}").items():
-                if isinstance(value, int):
-                    counters[name] = value
-                elif isinstance(value, dict):
-                    counters.update({f"{name}_{field}": value.get(field, 0) for field in ("count", "sum_us")})
-        return counters
-
-    def parse_step(self, step: str) -> list[str]:
-        machine = self.machine
-        rendezvous = self.procedure.rendezvous
-        if machine.index == 0:
-            rendezvous.publish_value(str(round(time.time()) + START_DELAY_SECONDS))
-        self.wait_for_machines()
-        for name, value in {"index": machine.index, "count": len(machine.hosts), "mount": machine.mount,
-                            "config": machine.config_file, "binary": machine.arguments.binary,
-                            "start_time": rendezvous.fetch_value(0)}.items():
-            step = step.replace(f"{{{name}}}", str(value))
-        return shlex.split(step)
-
-    def execute_step(self, words: list[str]) -> str:
-        machine = self.machine
+        run_action = partial(self.run_action, shlex.join(words))
         match words:
-            case ["up", *_]:
-                machine.start_daemons()
-            case ["down"]:
-                machine.kill_daemons()
-            case ["bench", *_] if machine.host not in machine.node_hosts:
-                pass
-            case ["bench", *options]:
-                return run_command(machine.arguments.binary, "bench", *options,
-                                   *machine.get_benchmark_arguments())
-            case ["run" | "first" as kind, *command]:
-                return run_command(*command) if kind == "run" or machine.index == 0 else ""
+            case ["probe", binary, slot_seconds, mib, *variants]:
+                return run_action(partial(self.run_probe, binary, float(slot_seconds), mib, variants))
+            case ["up", binary, *toml_lines]:
+                machine.binary = binary
+                machine.exclude_hosts({machine.hosts[index] for index in self.agreement.excluded_indices})
+                toml_lines.append(f"metrics_port = {FIRST_METRICS_PORT}")
+                # `format` refuses while a manager runs.
+                return (self.run_everywhere(machine.kill_daemons)
+                        and self.run_everywhere(lambda: machine.format_disk(*toml_lines, forces_format=True))
+                        and run_action(self.start_daemons))
+            case ["restart", binary]:
+                machine.binary = binary
+                return run_action(self.start_daemons)
+            case ["forecast", *option_words]:
+                options, other_words = parse_forecast_options(option_words)
+                time.sleep(max(0, options.start_after - self.agreement.elapsed_seconds))
+                node_count = len(machine.node_hosts)
+                arguments = ["forecast", "--seed=1", "--split-terrain", *other_words,
+                             f"--size={options.mib * node_count}MiB",
+                             f"--terrain-size={options.terrain_mib * node_count}MiB"]
+                return all(run_action(partial(self.run_benchmark, [*arguments, f"--phases={phase}"],
+                                              options.ranks_per_mount), phase)
+                           for phase in options.phases.split(","))
+            case ["bench", *arguments]:
+                return run_action(partial(self.run_benchmark, arguments, None))
             case _:
-                raise ValueError(f"unknown step {shlex.join(words)!r}")
-        return ""
+                return self.run_everywhere(machine.kill_daemons)
 
-    def run_step(self, step: str) -> bool:
-        """Returns false on the first machine if the step has failed on any machine."""
+    def print_line(self, line: str) -> None:
+        if self.machine.index == 0:
+            print(f"[{self.agreement.elapsed_seconds:3.0f} s] {line}", flush=True)
+
+    def wait_for_machines(self, timeout_seconds: float, error: str = "") -> Agreement:
+        self.agreement = self.lockstep.wait_for_machines(timeout_seconds, error)
+        if self.agreement.error:
+            self.print_line(f"FAILED {self.agreement.error}")
+        return self.agreement
+
+    def run_everywhere(self, function: Callable[[], object]) -> bool:
+        return not self.wait_for_machines(self.arguments.step_timeout, catch_error(function)).error
+
+    def run_action(self, step: str, action: Action, phase: str = "") -> bool:
+        """Runs `action` on all machines at once, and stores its record."""
         machine = self.machine
-        words = self.parse_step(step)
-        if words[0] == "up":
-            machine.kill_daemons()
-            # `format` refuses while a manager runs.
-            self.wait_for_machines()
-            machine.arguments.binary = words[1]
-            machine.format_disk(*words[2:], forces_format=True)
-        previous_counters = self.read_counters()
-        self.wait_for_machines()
-        start_time = time.monotonic()
-        output = error_message = ""
+        initial_counters = read_counters(machine)
+        start_time = self.wait_for_machines(BARRIER_TIMEOUT_SECONDS).unix_time
+        record = Record(len(self.records), step, machine.binary, machine.host, start_time, phase)
+        self.timeline_path.write_text("")
+        record.error = catch_error(lambda: action(record))
+        record.seconds = round(time.time() - start_time, 2)
+        # A benchmark that succeeds ends at the same time on all machines.
+        has_ended_everywhere = bool(record.output) and not record.error
+        remaining_seconds = 0 if has_ended_everywhere else self.arguments.step_timeout - record.seconds
+        agreement = self.wait_for_machines(max(0, remaining_seconds) + BARRIER_TIMEOUT_SECONDS, record.error)
+        record.counters = subtract_counters(read_counters(machine), initial_counters)
+        self.store_record(record)
+        self.print_line(" ".join(filter(None, [phase or step, summarize_output(record)])))
+        return not agreement.error
+
+    def store_record(self, record: Record) -> None:
+        record.counters["cpu.speed"] = measure_cpu_speed()
+        with contextlib.suppress(BenchmarkError, OSError, statistics.StatisticsError):
+            smoothed, minimum = read_round_trip_times(socket.gethostbyname(record.host))
+            record.counters |= {"tcp.connection_count": len(smoothed),
+                                "tcp.median_rtt_ms": statistics.median(smoothed),
+                                "tcp.median_min_rtt_ms": statistics.median(minimum)}
+        record.calls = [call for call in parse_timeline(self.timeline_path.read_text(), record.start_time)
+                        if not call.operation.startswith("monitor") or call.error_number
+                        or call.latency_us >= MIN_STORED_MONITOR_LATENCY_US]
+        for path in self.machine.output_directory.glob("*.log"):
+            with open(path, errors="replace") as log:
+                log.seek(self.log_offsets.get(path, 0))
+                lines = [line.strip() for line in log.readlines() if "[info]" not in line]
+                self.log_offsets[path] = log.tell()
+            record.log_lines += [line[:MAX_MESSAGE_LENGTH] for line in lines[-MAX_LOG_LINE_COUNT:]]
+        self.records.append(record)
+        save_records(self.records, self.result_directory)
+
+    def start_daemons(self, record: Record) -> None:
+        self.machine.start_daemons(self.arguments.step_timeout)
+
+    def run_probe(self, binary: str, slot_seconds: float, mib: str, variants: list[str],
+                  record: Record) -> None:
+        machine = self.machine
+        if machine.host not in machine.data_hosts:
+            return
+        path = self.arguments.disk.with_suffix(".probe")
         try:
-            output = self.execute_step(words)
-        except BenchmarkError as error:
-            error_message = str(error)
-        seconds = time.monotonic() - start_time
-        self.wait_for_machines()
-        counters = {name: round(difference, 2) for name, value in self.read_counters().items()
-                    if (difference := value - previous_counters.get(name, 0))}
-        self.procedure.rendezvous.publish_value(
-            json.dumps({"output": output, "error": error_message, "seconds": round(seconds, 2), **counters}))
-        self.wait_for_machines()
-        return machine.index != 0 or self.report_step(step)
+            self.run_program([binary, self.arguments.prefix, machine.index, len(machine.data_hosts), path,
+                              record.start_time + PROBE_START_DELAY_SECONDS, slot_seconds, mib, *variants],
+                             PROBE_START_DELAY_SECONDS + len(variants) * slot_seconds + 10, record)
+        finally:
+            path.unlink(missing_ok=True)
 
-    def report_step(self, step: str) -> bool:
-        machines = [json.loads(value) for _, value in sorted(self.procedure.server.values.items())]
-        # The first machine has no rank if the block servers are separate.
-        output = next(filter(None, [machine.pop("output") for machine in machines]), "")
-        with open(self.procedure.result_directory / "series.jsonl", "a") as results:
-            print(json.dumps({"step": step, "binary": self.machine.arguments.binary, "output": output,
-                              "machines": machines}), file=results)
-        print(f"== {step}\nmedian/max", end="")
-        for name in "seconds", "machine_cpu_seconds", "tcp_connection_count":
-            values = [machine.get(name, 0) for machine in machines]
-            print(f" {name}={statistics.median(values):g}/{max(values):g}", end="")
-        print(f"\n{output[:MAX_PRINTED_OUTPUT_SIZE]}".rstrip(), flush=True)
-        errors = [f"{index}: {machine['error']}" for index, machine in enumerate(machines)
-                  if machine["error"]]
-        if errors:
-            print(f"FAILED on {len(errors)} machines, first on {errors[0]}", flush=True)
-        return not errors
+    def run_benchmark(self, arguments: list[str], ranks_per_mount: int | None, record: Record) -> None:
+        if self.machine.host in self.machine.node_hosts:
+            self.run_program([self.arguments.binary, "bench", *arguments, "--json",
+                              f"--timeline={self.timeline_path}",
+                              *self.machine.get_benchmark_arguments(ranks_per_mount)],
+                             self.arguments.step_timeout, record)
 
-    def run_steps(self, steps: list[str]) -> None:
-        results = [self.run_step(step) for step in steps]
-        self.procedure.disconnect()
-        if not all(results):
-            raise SystemExit(1)
+    def run_program(self, command: list[object], timeout_seconds: float, record: Record) -> None:
+        # A rank that is blocked in the kernel would keep a pipe open after the timeout.
+        output_path, error_path = self.machine.directory / "stdout", self.machine.directory / "stderr"
+        with open(output_path, "w") as output, open(error_path, "w") as errors:
+            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=output,
+                                       stderr=errors)
+        try:
+            process.wait(timeout_seconds)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            raise BenchmarkError(f"timeout after {timeout_seconds} s") from None
+        record.output = output_path.read_text()
+        if process.returncode != 0:
+            raise BenchmarkError(f"exit code {process.returncode}: {error_path.read_text().strip()}")
+
+
+def catch_error(function: Callable[[], object]) -> str:
+    """Returns the end of the error message, or an empty string."""
+    try:
+        function()
+    except (BenchmarkError, OSError) as error:
+        return str(error)[-MAX_MESSAGE_LENGTH:]
+    return ""

@@ -19,7 +19,7 @@ class AppendWorker {
     const auto deadline = Clock::now() + duration_;
     for (uint64_t step = 0; Clock::now() < deadline; ++step) {
       const std::string record = format_record(format_, {worker_.get_rank(), step});
-      RETURN_IF_ERROR(worker_.measure_latency("append", [&] { return log.append(record); }));
+      RETURN_IF_ERROR(worker_.measure_latency("append", [&] { return log.append(record); }, record.size()));
       worker_.add_progress(1);
     }
     RETURN_IF_ERROR(log.sync());

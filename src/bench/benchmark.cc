@@ -47,6 +47,10 @@ class WorkerProcesses {
   }
 
   Status start_ranks() {
+    if (!options_.timeline_path.empty()) {
+      ASSIGN_OR_RETURN(File file, File::open(options_.timeline_path, O_WRONLY | O_CREAT | O_APPEND));
+      timeline_.emplace(std::move(file));
+    }
     uint64_t first_rank = options_.first_rank;
     for (const std::filesystem::path& mount : options_.mounts) {
       RETURN_IF_ERROR(start_group(first_rank, options_.ranks_per_mount, mount));
@@ -68,7 +72,8 @@ class WorkerProcesses {
       relay_descriptors.push_back(descriptors[0]);
       RETURN_IF_ERROR(start_process([&] {
         close_relay_descriptors();
-        return Worker(std::move(Channel::adopt_sockets({descriptors[1]}).front()), mount)
+        return Worker(std::move(Channel::adopt_sockets({descriptors[1]}).front()), mount,
+                      timeline_ ? &*timeline_ : nullptr)
             .run(benchmark_.make_tasks);
       }));
     }
@@ -121,6 +126,7 @@ class WorkerProcesses {
   const Benchmark& benchmark_;
   const RunOptions& options_;
   Address coordinator_address_;
+  std::optional<File> timeline_;
   std::vector<pid_t> pids_;
 };
 

@@ -16,6 +16,8 @@ struct RunOptions {
   uint64_t rank_count = 0;
   Address coordinator_address{"127.0.0.1", 0};
   bool prints_json = false;
+  // A local file for the calls of this invocation's workers. Empty records none.
+  std::filesystem::path timeline_path;
 
   uint64_t get_processes_per_mount() const { return std::min(ranks_per_mount, max_processes_per_mount); }
   uint64_t get_local_rank_count() const { return mounts.size() * ranks_per_mount; }

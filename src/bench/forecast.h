@@ -16,6 +16,8 @@ struct ForecastOptions {
   ForecastWorkload workload;
   std::set<std::string> phases = get_all_phases();
   bool has_monitor = true;
+  // All ranks wait for each other after the opens and after each step, as those of an MPI job do.
+  bool has_step_barrier = false;
   // Creates the checkpoint and the log before the timed part. On GyreFS, its node becomes their metanode.
   std::optional<uint64_t> creator_rank;
 };

@@ -1,5 +1,7 @@
 #include "bench/worker.h"
 
+#include <spdlog/fmt/fmt.h>
+
 #include "bench/messages.h"
 
 namespace gyrefs::bench {
@@ -15,7 +17,8 @@ Status Worker::run(const TaskFactory& make_tasks) {
       rank_ = rank;
       progress_ = 0;
       next_report_time_ = Clock::now() + kReportInterval;
-      const Status status = run_task(command.task, argument, make_tasks);
+      Status status = run_task(command.task, argument, make_tasks);
+      status.Update(timeline_status_);
       RankResult result{
           .rank = rank, .progress = progress_, .is_final = true, .value = std::exchange(task_value_, {})};
       if (!status.ok()) result.set_error(status);
@@ -33,6 +36,15 @@ Status Worker::run_task(const std::string& name, const Json& argument, const Tas
     return tasks_.at(name)(argument);
   }
   return {};
+}
+
+void Worker::record_call(const char* name, Duration latency, uint64_t byte_count, const Status& status) {
+  const auto microseconds = std::chrono::ceil<std::chrono::microseconds>(latency).count();
+  latencies_[name].push_back(microseconds);
+  if (timeline_ == nullptr) return;
+  const auto start_time = std::chrono::system_clock::now().time_since_epoch() - latency;
+  timeline_status_.Update(timeline_->append(fmt::format("{},{},{},{},{},{}\n", rank_, name, start_time / 1us,
+                                                        microseconds, byte_count, get_error_number(status))));
 }
 
 void Worker::add_progress(uint64_t count) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "bench/channel.h"
+#include "bench/file.h"
 
 namespace gyrefs::bench {
 
@@ -30,8 +31,9 @@ class Worker {
   static constexpr const char* kSetUpTask = "set_up";
   static constexpr const char* kReportLatenciesTask = "report_latencies";
 
-  Worker(Channel channel, std::filesystem::path mount)
-      : channel_(std::move(channel)), mount_(std::move(mount)) {}
+  // Appends a line for each measured call to `timeline`, unless that is null.
+  Worker(Channel channel, std::filesystem::path mount, const File* timeline)
+      : channel_(std::move(channel)), mount_(std::move(mount)), timeline_(timeline) {}
 
   // Serves commands until one ends the benchmark. Fails if the benchmark does.
   Status run(const TaskFactory& make_tasks);
@@ -46,22 +48,25 @@ class Worker {
   // Returns true as soon as the coordinator asks the current task to stop, and false after `timeout`.
   bool wait_for_stop_request(Duration timeout);
 
-  // Returns operation(), and records its latency.
+  // Returns operation(), a Status or a Result, and records its latency. It transfers `byte_count` bytes.
   template <typename Operation>
-  auto measure_latency(const char* name, Operation operation) {
+  auto measure_latency(const char* name, Operation operation, uint64_t byte_count = 0) {
     const auto start_time = Clock::now();
     auto result = operation();
-    latencies_[name].push_back(
-        std::chrono::ceil<std::chrono::microseconds>(Clock::now() - start_time).count());
+    record_call(name, Clock::now() - start_time, byte_count, get_status(result));
     return result;
   }
 
  private:
   Status run_task(const std::string& name, const Json& argument, const TaskFactory& make_tasks);
+  void record_call(const char* name, Duration latency, uint64_t byte_count, const Status& status);
 
   Channel channel_;
   uint64_t rank_ = 0;
   std::filesystem::path mount_;
+  const File* timeline_;
+  // The first failure of a write to timeline_.
+  Status timeline_status_;
   TaskTable tasks_;
   uint64_t progress_ = 0;
   Json task_value_;

@@ -40,6 +40,12 @@ std::string encode_weights(const std::vector<double>& weights) {
 
 }  // namespace
 
+void LoadMonitor::LatencySums::add_report(const proto::SpaceWriteLatencies::Sums& report) {
+  write_count += static_cast<double>(report.write_count());
+  latency += static_cast<double>(report.microseconds());
+  median_latency += static_cast<double>(report.median_microseconds());
+}
+
 double LoadMonitor::LatencySums::estimate_utilization() const {
   const double unloaded_latency = median_latency + write_count * kLatencyMarginMicroseconds;
   return write_count < kMinLatencySampleCount || latency <= unloaded_latency ? 0
@@ -55,12 +61,11 @@ LoadMonitor::LoadMonitor(const Environment& environment, const cluster::ClusterV
 
 void LoadMonitor::record_latencies(const proto::SpaceWriteLatencies& latencies) {
   latencies_.resize(view_.disks.size());
+  total_latencies_.resize(view_.disks.size());
   for (const proto::SpaceWriteLatencies::Sums& report : latencies.disks()) {
     if (report.disk() >= latencies_.size()) continue;
-    LatencySums& sums = latencies_[report.disk()];
-    sums.write_count += static_cast<double>(report.write_count());
-    sums.latency += static_cast<double>(report.microseconds());
-    sums.median_latency += static_cast<double>(report.median_microseconds());
+    latencies_[report.disk()].add_report(report);
+    total_latencies_[report.disk()].add_report(report);
   }
   update_weights();
 }
@@ -86,6 +91,14 @@ bool LoadMonitor::has_heavy_writes() const {
     ++disk_count;
   }
   return write_rate > disk_count * kHeavyWriteRate;
+}
+
+void LoadMonitor::collect_gauges(DiskId disk, const std::map<std::string, std::string>& labels,
+                                 GaugeList& gauges) const {
+  const LatencySums sums = disk < total_latencies_.size() ? total_latencies_[disk] : LatencySums();
+  gauges.gauges.push_back({"disk_weight", get_weight(disk), labels});
+  gauges.gauges.push_back({"disk_shard_write_seconds", sums.latency / 1e6, labels});
+  gauges.gauges.push_back({"disk_median_shard_write_seconds", sums.median_latency / 1e6, labels});
 }
 
 std::vector<std::optional<double>> LoadMonitor::measure_loads() const {

@@ -27,14 +27,16 @@ class LoadMonitor {
   }
   // Returns true while clients write enough to load the block servers.
   bool has_heavy_writes() const;
+  void collect_gauges(DiskId disk, const std::map<std::string, std::string>& labels, GaugeList& gauges) const;
 
  private:
-  // Sums over the recent shard writes to one disk, in microseconds. They decay with time.
+  // Sums over shard writes to one disk, in microseconds.
   struct LatencySums {
     double write_count = 0;
     double latency = 0;
     double median_latency = 0;
 
+    void add_report(const proto::SpaceWriteLatencies::Sums& report);
     // Returns the utilization of a queue that would explain the excess over median_latency.
     double estimate_utilization() const;
   };
@@ -46,9 +48,10 @@ class LoadMonitor {
   Environment environment_;
   const cluster::ClusterView& view_;
   RegionTable& table_;
-  // Both are indexed by DiskId.
+  // All three are indexed by DiskId. latencies_ decays with time, and total_latencies_ does not.
   std::vector<double> mean_weights_;
   std::vector<LatencySums> latencies_;
+  std::vector<LatencySums> total_latencies_;
   WeightController controller_;
   TimePoint update_time_ = environment_.runtime.get_time();
   // Since update_time_.

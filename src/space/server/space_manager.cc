@@ -91,6 +91,7 @@ struct SpaceManager::Components {
       gauges.add("disk_needs_rebuild", state.needs_rebuild, labels);
       gauges.add("disk_capacity_bytes", disk_status.capacity_bytes(), labels);
       gauges.add("disk_used_bytes", disk_status.used_bytes(), labels);
+      loads.collect_gauges(disk - 1, labels, gauges);
     }
     gauges.add("capacity_bytes", status.usage().total_bytes());
     gauges.add("free_bytes", status.usage().free_bytes());

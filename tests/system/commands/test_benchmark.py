@@ -1,9 +1,11 @@
 """`gyrefs bench` on a local directory, where the right results are known."""
 
+import itertools
 import json
 import os
 import socket
 import subprocess
+from collections import Counter
 
 import pytest
 from harness import (MIB, get_error_message, make_command, open_descriptor, run_benchmark, run_concurrently,
@@ -21,6 +23,7 @@ def flip_byte(path, offset):
 
 @pytest.mark.parametrize("options", [
     [], ["--ranks-per-mount=3"], ["--file-per-rank"], ["--alignment=1MiB"], ["--no-monitor"],
+    ["--step-barrier"], ["--step-barrier", "--ranks-per-mount=3", "--processes-per-mount=2"],
     ["--min-region-size=47008", "--max-region-size=47008"],
 ], ids=" ".join)
 def test_forecast_verifies_and_removes_its_files(tmp_path, options):
@@ -48,6 +51,27 @@ def test_forecast_detects_one_wrong_byte(tmp_path, name, offset, message):
     flip_byte(tmp_path / "forecast-5" / name, offset)
     assert f"{name}: {message}" in get_error_message("bench", *arguments, "--phases=terrain,verify,cleanup")
     assert (tmp_path / "forecast-5" / name).exists()
+
+
+@pytest.mark.parametrize("has_barrier", [False, True])
+def test_timeline_shows_that_only_a_barrier_makes_ranks_wait_for_the_straggler(tmp_path, has_barrier):
+    path = tmp_path / "timeline.csv"
+    report = run_benchmark("forecast", tmp_path, tmp_path, *SMALL_CYCLE, "--straggler-delay=2s",
+                           f"--timeline={path}", *["--step-barrier"] * has_barrier)
+    calls = [line.split(",") for line in path.read_text().splitlines()]
+    assert Counter(call[1] for call in calls) == {
+        name: summary["count"] for name, summary in report["latencies"].items()}
+    assert {call[5] for call in calls} == {"0"}
+    written_byte_count = sum(int(call[4]) for call in calls if call[1] == "write")
+    assert written_byte_count + 1000 == report["checkpoint_bytes"]
+    start_times = [[int(call[2]) for call in calls if call[:2] == [rank, "write"]] for rank in "01"]
+    steps = list(zip(*start_times, strict=True))
+    assert all(max(step) < min(next_step) for step, next_step in itertools.pairwise(steps)) == has_barrier
+
+
+def test_forecast_fails_if_the_timeline_cannot_be_written(tmp_path):
+    assert "No space left" in get_error_message("bench", "forecast", tmp_path, *SMALL_CYCLE,
+                                                "--timeline=/dev/full")
 
 
 def test_forecast_has_more_ranks_than_descriptors(tmp_path):
