@@ -41,7 +41,7 @@ write from the abandoned state then passes as a write of such a member, before i
 killed before the disks return. It also fails with the disks of another cluster of the same name, and with d6fd493, so the bug is older than the stamps. My first version passed,
 because the abandoned log was shorter than the current one.
 
-The message for `diverged` does say to stop every process. But nothing enforces that, and no such message appears if all disks return after the leader's lease has ended. I built none of these fixes:
+The message for `diverged` does say to stop every process. But nothing enforces that, and no such message appears if all disks return after the leader's lease has ended. I built none of these fixes; [the later one](bugs/requests-of-another-history.md) extends the last:
 
 | Option | Objection |
 |---|---|

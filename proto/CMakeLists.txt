@@ -16,3 +16,4 @@ target_link_libraries(proto_fs PUBLIC proto_fs_format)
 # These import stamp.proto.
 target_link_libraries(proto_block PUBLIC proto_stamp)
 target_link_libraries(proto_cluster PUBLIC proto_stamp)
+target_link_libraries(proto_rpc PUBLIC proto_stamp)

@@ -62,8 +62,13 @@ Status DiskDirectory::adopt_instance_id(uint64_t instance_id) {
 }
 
 void DiskDirectory::set_instance_id(uint64_t instance_id) {
-  if (instance_id_ != instance_id) table_ = committed_table_ = {};
+  if (instance_id_ != instance_id) drop_table();
   instance_id_ = instance_id;
+}
+
+void DiskDirectory::drop_table() {
+  table_ = committed_table_ = {};
+  history_ = {};
 }
 
 }  // namespace gyrefs::inline base

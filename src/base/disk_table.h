@@ -5,6 +5,7 @@
 
 #include "base/config.h"
 #include "base/result.h"
+#include "base/term_history.h"
 
 namespace gyrefs::inline base {
 
@@ -113,6 +114,11 @@ class DiskDirectory {
   Status adopt_instance_id(uint64_t instance_id);
   // Drops the table of another instance. A block server never changes its instance.
   void set_instance_id(uint64_t instance_id);
+  // That of the newest view whose table the process has adopted. Empty on a block server.
+  const TermHistory& get_history() const { return history_; }
+  void set_history(const TermHistory& history) { history_ = history; }
+  // Also drops the history.
+  void drop_table();
   // For the table of a leader. Ignores one of the same instance that is not newer.
   void adopt_table(const DiskTable& table) {
     set_instance_id(table.instance_id);
@@ -139,6 +145,7 @@ class DiskDirectory {
 
  private:
   std::optional<uint64_t> instance_id_;
+  TermHistory history_;
   DiskTable table_;
   DiskTable committed_table_;
   std::vector<DiskId> unavailable_disks_;

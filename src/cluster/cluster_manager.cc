@@ -23,6 +23,7 @@ class ClusterManager::Implementation {
  public:
   Implementation(const Environment& environment, rpc::RpcServer& server, std::string name)
       : environment_(environment),
+        server_(server),
         stamps_(environment),
         election_(environment, server, name, stamps_),
         settings_service_(environment, server, std::move(name),
@@ -57,7 +58,8 @@ class ClusterManager::Implementation {
     while (true) {
       const std::shared_ptr<LeaderTerm> term = co_await election_.wait_for_term(TimePoint::max());
       ViewCommitter& committer = term->get_committer();
-      if (committer.get_view().leader != leader || leader == kNoIncarnation) {
+      if (committer.get_view().leader != leader || leader == kNoIncarnation ||
+          !server_.accepts_history(committer.get_view().stamp)) {
         co_await committer.get_change_condition().wait();
         continue;
       }
@@ -145,6 +147,7 @@ class ClusterManager::Implementation {
   }
 
   Environment environment_;
+  const rpc::RpcServer& server_;
   StampRegistry stamps_;
   Election election_;
   SettingsService settings_service_;

@@ -162,4 +162,12 @@ std::set<std::string_view> find_failed_groups(const ClusterView& view) {
   return groups;
 }
 
+void adopt_view_table(const Environment& environment, const ClusterView& view) {
+  DiskDirectory& directory = environment.disk_directory;
+  if (directory.get_history().has_diverged_from(view.stamp) && GYREFS_GUARD(diverged_disk_table))
+    directory.drop_table();
+  directory.adopt_table(view.disk_table);
+  if (view.stamp.epoch > directory.get_history().epoch) directory.set_history(view.stamp);
+}
+
 }  // namespace gyrefs::cluster

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "cluster/cluster_view.h"
 #include "proto/cluster.pb.h"
+#include "runtime/environment.h"
 
 // The rules for the disk table. The errors are for the administrator.
 namespace gyrefs::cluster {
@@ -23,5 +24,9 @@ Result<DiskId> find_removable_disk(const Config& config, const DiskTable& table,
 
 // Returns the failure groups with a disk that is down and not removed.
 std::set<std::string_view> find_failed_groups(const ClusterView& view);
+
+// Gives the DiskDirectory the table and history of the committed `view`, unless it has newer ones of that
+// history.
+void adopt_view_table(const Environment& environment, const ClusterView& view);
 
 }  // namespace gyrefs::cluster

@@ -21,6 +21,7 @@ Election::Election(const Environment& environment, rpc::RpcServer& server, std::
       stamps_(stamps),
       tasks_(environment.tasks) {
   rpc_.raise_priority();
+  if (GYREFS_GUARD(candidate_history)) rpc_.set_history(&environment.disk_directory.get_history());
   tasks_.spawn(run_campaigns());
   tasks_.spawn(run_table_fetches());
 }
@@ -30,6 +31,11 @@ Task<> Election::run_table_fetches() {
     // The last term may have ended before any block server received its table. After a split, the replica set
     // of the record exists only once they have it.
     if (may_lack_disk_table_ && get_serving_term() == nullptr) {
+      // The block servers refuse this process until it has dropped the state of the other disks.
+      if (term_ == nullptr && stamps_.contradicts_history(environment_.disk_directory.get_history())) {
+        environment_.logger.warn("the block servers have started on other disks; dropping the disk table");
+        environment_.disk_directory.drop_table();
+      }
       const std::optional<uint64_t> instance_id =
           co_await block::fetch_disk_table(environment_, rpc_, environment_.runtime.get_random_number(),
                                            /*sends_table=*/true);

@@ -71,7 +71,8 @@ Task<bool> LeaderTerm::commit_disk_table(DiskTable table) {
 
 bool LeaderTerm::needs_leader_member(const ClusterView& view) const {
   return view.find_active_member(view.leader) == nullptr &&
-         view.find_active_member(candidate_.server.get_incarnation()) != nullptr;
+         view.find_active_member(candidate_.server.get_incarnation()) != nullptr &&
+         candidate_.server.accepts_history(view.stamp);
 }
 
 bool LeaderTerm::has_pending_changes() const {

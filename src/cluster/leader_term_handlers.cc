@@ -48,6 +48,11 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
       committer_.start_resignation();
     return {};
   }
+  if (!view_.stamp.descends_from(block::decode_stamp_id(request.stamp_id())) &&
+      GYREFS_GUARD(member_history)) {
+    expel_member(incarnation, "it has run on other disks");
+    return {};
+  }
   const Duration duration =
       leases_.renew_member(incarnation, request.view_epoch(), committer_.get_lease_end());
   leases_.record_program_version(incarnation, request.program_version());
@@ -87,7 +92,7 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
 
 Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDiskLeaseRequest& request) {
   caller_server_names_.insert(request.disk().name());
-  const block::StampId stamp_id = block::decode_stamp_id(request.stamp_id());
+  const StampId stamp_id = block::decode_stamp_id(request.stamp_id());
   // Such a disk must store nothing of this term. Without a lease it reports its stamp, which gets a verdict.
   if (!view_.stamp.descends_from(stamp_id) && GYREFS_GUARD(renewal_stamp)) co_return make_not_leader_error();
   proto::RenewDiskLeaseReply reply;

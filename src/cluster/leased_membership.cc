@@ -5,6 +5,7 @@
 #include "base/timeouts.h"
 #include "base/version.h"
 #include "block/lease.h"
+#include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
 #include "cluster/membership.h"
 #include "cluster/peer_monitor.h"
@@ -40,11 +41,14 @@ class LeasedMembership final : public Membership {
                                                     : LeaseTiming(environment.config).node),
         margin_(member.role == MemberRole::kManager ? 0ns : LeaseTiming(environment.config).cache_margin),
         view_(std::move(view)),
+        history_(view_.stamp),
         lease_(environment.runtime),
         rpc_(environment, incarnation),
         peers_(std::in_place, environment, server, rpc_, view_, incarnation) {
     server_.set_incarnation(
         incarnation, [this](Incarnation caller) { return view_.get_state(caller) != MemberState::kActive; });
+    server_.set_history(&history_);
+    rpc_.set_history(&history_);
     adopt_disks();
     restart_renewals();
   }
@@ -127,6 +131,7 @@ class LeasedMembership final : public Membership {
   void withdraw_incarnation() {
     if (server_.get_incarnation() != incarnation_) return;
     server_.set_incarnation(kNoIncarnation, [](Incarnation) { return true; });
+    server_.set_history(nullptr);
   }
 
   proto::RenewMemberLeaseRequest make_renewal() {
@@ -134,6 +139,7 @@ class LeasedMembership final : public Membership {
     request.set_incarnation(incarnation_);
     request.set_join_id(join_id_);
     request.set_view_epoch(view_.epoch);
+    *request.mutable_stamp_id() = block::encode_stamp_id(history_.get_id());
     request.set_has_given_up_lease(has_given_up_lease_);
     request.set_is_leaving(is_leaving_);
     request.set_program_version(get_program_version());
@@ -147,7 +153,7 @@ class LeasedMembership final : public Membership {
   }
 
   void adopt_disks() {
-    environment_.disk_directory.adopt_table(view_.disk_table);
+    adopt_view_table(environment_, view_);
     environment_.disk_directory.set_unavailable_disks(view_.list_unavailable_disks());
   }
 
@@ -157,6 +163,8 @@ class LeasedMembership final : public Membership {
       const Status status = apply_view_delta(delta, view_);
       if (!status.ok()) environment_.logger.error("ignoring a view: {}", std::string(status.message()));
     }
+    // The leader that ends this incarnation may have another history.
+    if (!reply.is_expelled() && !reply.must_give_up_lease()) history_ = view_.stamp;
     adopt_disks();
     view_changed_.notify_all();
     interrupt_member_calls();
@@ -198,6 +206,7 @@ class LeasedMembership final : public Membership {
   LeaseListener* listener_ = nullptr;
 
   ClusterView view_;
+  TermHistory history_;
   Condition view_changed_;
   block::Lease lease_;
   bool has_given_up_lease_ = false;

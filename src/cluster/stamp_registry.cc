@@ -179,6 +179,12 @@ const StampRegistry::Comparison& StampRegistry::compare_reports() {
   return comparison;
 }
 
+bool StampRegistry::contradicts_history(const TermHistory& history) {
+  const Comparison& comparison = compare_reports();
+  return comparison.group_count > environment_.config.fault_tolerance && comparison.conflict.empty() &&
+         comparison.newest.has_diverged_from(history);
+}
+
 StampVerdict StampRegistry::judge_report(const Report& report) {
   const Comparison& comparison = compare_reports();
   const block::DiskStamp& newest = comparison.newest;

@@ -31,6 +31,8 @@ class StampRegistry {
   bool has_conflict() { return !compare_reports().conflict.empty(); }
   // Returns the epoch of the newest reported stamp, or 0. A cluster record with an older stamp is outdated.
   Epoch get_newest_epoch() { return compare_reports().newest.epoch; }
+  // True if more than f failure groups report, without a conflict, a stamp that has diverged from `history`.
+  bool contradicts_history(const TermHistory& history);
 
  private:
   struct Report {

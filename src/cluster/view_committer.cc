@@ -1,6 +1,7 @@
 #include "cluster/view_committer.h"
 
 #include "base/timeouts.h"
+#include "cluster/disk_changes.h"
 #include "cluster/view_codec.h"
 
 namespace gyrefs::cluster {
@@ -90,7 +91,7 @@ void ViewCommitter::publish_view(ClusterView view) {
     view_ = std::move(view);
     policy_.record_new_view();
   }
-  environment_.disk_directory.adopt_table(view_.disk_table);
+  adopt_view_table(environment_, view_);
   if (++finished_commit_count_ == 1) policy_.start_serving();
   changed_.notify_all();
 }

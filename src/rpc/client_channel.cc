@@ -1,6 +1,7 @@
 #include "rpc/client_channel.h"
 
 #include "rpc/handshake.h"
+#include "rpc/history_codec.h"
 
 namespace gyrefs::rpc {
 namespace {
@@ -46,6 +47,7 @@ Task<Status> ClientChannel::connect() {
   hello.set_lane(static_cast<uint32_t>(lane));
   hello.set_connection_number(++client_.connection_count_);
   hello.set_incarnation(client_.incarnation_);
+  if (client_.history_ != nullptr) *hello.mutable_history() = encode_history(*client_.history_);
   hello.set_has_priority(client_.has_priority_);
   if (client_.has_priority_) connection_->raise_priority();
   const Status status = co_await authenticate_to_server(environment, *connection_, address, std::move(hello));

@@ -46,6 +46,9 @@ class RpcClient {
   // Applies Connection::raise_priority to both ends of each later connection. For the renewals of leases.
   void raise_priority() { has_priority_ = true; }
 
+  // Each later connection carries the value that `history` has then. See RpcServer::set_history.
+  void set_history(const TermHistory* history) { history_ = history; }
+
   // Serializes `request` at once, and sends it when the Task is awaited. Fails with EMSGSIZE if a message or
   // payload exceeds Frame::kMaxPartSize, and with EBADMSG if a message does not parse.
   template <typename Reply, typename Request>
@@ -85,6 +88,7 @@ class RpcClient {
 
   Environment environment_;
   Incarnation incarnation_;
+  const TermHistory* history_ = nullptr;
   uint64_t client_id_;
   uint64_t connection_count_ = 0;
   bool has_priority_ = false;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/config_keys.h"
 #include "rpc/handshake.h"
+#include "rpc/history_codec.h"
 #include "rpc/server_session.h"
 
 namespace gyrefs::rpc {
@@ -100,6 +101,7 @@ Result<std::shared_ptr<ServerSession>> RpcServer::attach_session(const proto::Rp
         fmt::format("Refusing the requests of a process on {}: it has other cluster settings",
                     connection.get_peer_host()));
   }
+  session->history = decode_history(hello.history());
   session->connection = &connection;
   session->connection_number = hello.connection_number();
   return session;
@@ -113,6 +115,13 @@ bool RpcServer::dispatch_frame(const std::shared_ptr<ServerSession>& session, Fr
     return true;
   }
   if (prefix->type != FrameType::kRequest && prefix->type != FrameType::kDrain) return false;
+  if (!accepts_history(session->history) && GYREFS_GUARD(caller_history)) {
+    environment_.count_event("probe_rpc_diverged_caller");
+    connection_log_.add_refusal(
+        fmt::format("Refusing the requests of a process on {}: it has run on other disks than this process",
+                    session->connection->get_peer_host()));
+    return false;
+  }
 
   auto call = std::make_unique<ServerCall>(session, prefix->call_id, frame);
   if (session->call_count > kMaxSessionCalls) {

@@ -21,6 +21,8 @@ struct ServerSession;
 
 struct CallContext {
   Incarnation caller = kNoIncarnation;
+  // See RpcClient::set_history.
+  const TermHistory* caller_history = nullptr;
   Buffer payload;
   BufferList reply_payload;
   PayloadCheck reply_payload_check{};
@@ -40,6 +42,12 @@ class RpcServer {
   // Sets the incarnation that Peer::incarnation is compared with, and the predicate for its callers: a
   // request that names the incarnation fails with kUnreachable if is_fenced(caller) when it arrives.
   void set_incarnation(Incarnation incarnation, std::function<bool(Incarnation)> is_fenced);
+  // A request closes its connection instead of being served if the caller's history has diverged from the
+  // current value of `history`. Null accepts every caller.
+  void set_history(const TermHistory* history) { history_ = history; }
+  bool accepts_history(const TermHistory& history) const {
+    return history_ == nullptr || !history_->has_diverged_from(history);
+  }
 
  private:
   friend class RpcService;
@@ -62,7 +70,7 @@ class RpcServer {
   Task<Result<AuthenticatedClient>> run_handshake(Connection& connection);
   // Returns the session that `connection` now belongs to.
   Result<std::shared_ptr<ServerSession>> attach_session(const proto::RpcHello& hello, Connection& connection);
-  // Returns false after a protocol violation.
+  // Returns false after a protocol violation, or a request of another history.
   bool dispatch_frame(const std::shared_ptr<ServerSession>& session, Frame frame);
   Result<const Method*> find_method(const ServerSession& session, const FramePrefix& prefix) const;
 
@@ -70,6 +78,7 @@ class RpcServer {
   Address address_;
   Incarnation incarnation_ = kNoIncarnation;
   std::function<bool(Incarnation)> is_fenced_;
+  const TermHistory* history_ = nullptr;
   std::map<uint64_t, Method> methods_;
   // A session exists while it has a connection or a running call.
   std::map<SessionKey, std::weak_ptr<ServerSession>> sessions_;

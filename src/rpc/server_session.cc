@@ -7,7 +7,9 @@ ServerCall::ServerCall(std::shared_ptr<ServerSession> session, uint64_t call_id,
       connection_number_(session_->connection_number),
       call_id_(call_id),
       request_size_(request.header.size() + get_total_size(request.payload)),
-      context_{.caller = session_->caller, .payload = concatenate_buffers(request.payload)} {
+      context_{.caller = session_->caller,
+               .caller_history = &session_->history,
+               .payload = concatenate_buffers(request.payload)} {
   session_->calls.push_back(*this);
   ++session_->call_count;
   session_->request_size += request_size_;

@@ -33,6 +33,8 @@ class ServerCall : public ListHook {
 // The state of one client and lane, across its connections.
 struct ServerSession {
   Incarnation caller = kNoIncarnation;
+  // That of the newest connection.
+  TermHistory history{};
   // The client has the cluster settings of this process.
   bool has_equal_settings = false;
   // The newest connection, or null once it has ended. Frames of any other connection are ignored.

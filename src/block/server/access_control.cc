@@ -67,9 +67,14 @@ void AccessControl::extend_lease(TimePoint deadline) {
   lease_extended_.notify_all();
 }
 
-Task<> AccessControl::wait_for_lease(Incarnation caller) {
-  if (has_lease() || table_.is_fenced(caller)) co_return;
-  co_await lease_extended_.wait_until(environment_.runtime.get_time() + kAdmissionTimeout);
+Task<Status> AccessControl::admit_caller(const rpc::CallContext& context) {
+  if (!has_lease() && !table_.is_fenced(context.caller)) {
+    co_await lease_extended_.wait_until(environment_.runtime.get_time() + kAdmissionTimeout);
+    // The RpcServer has compared the stamp from before this lease, which may precede both histories.
+    if (table_.stamp.has_diverged_from(*context.caller_history) && GYREFS_GUARD(history_after_lease))
+      co_return make_error(ClusterError::kUnreachable, "the caller has run on other disks");
+  }
+  co_return check_access(context.caller);
 }
 
 Status AccessControl::check_access(Incarnation caller) const {

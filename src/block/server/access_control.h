@@ -4,6 +4,7 @@
 #include "block/fence_table.h"
 #include "block/lease.h"
 #include "block/server/metadata_store.h"
+#include "rpc/rpc_server.h"
 
 namespace gyrefs::block {
 
@@ -45,8 +46,8 @@ class AccessControl {
     return std::ranges::any_of(accepted_writes_,
                                [](const AcceptedWrite& write) { return !write.is_background(); });
   }
-  // Waits briefly if the server has no lease and `caller` is not fenced.
-  Task<> wait_for_lease(Incarnation caller);
+  // The first check of a request. Waits briefly if the server has no lease and the caller is not fenced.
+  Task<Status> admit_caller(const rpc::CallContext& context);
   // Called without a suspension before a write is submitted, and again before any reply.
   Status check_access(Incarnation caller) const;
 

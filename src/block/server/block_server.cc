@@ -29,8 +29,13 @@ struct BlockServer::Components {
         shards(environment, store),
         rpc(environment, kNoIncarnation),
         boot_id(environment.runtime.get_random_number()),
-        host(environment, rpc, disk, store, config_index) {}
-  ~Components() { tasks.cancel(); }
+        host(environment, rpc, disk, store, config_index) {
+    rpc.set_history(&access.get_fence_table().stamp);
+  }
+  ~Components() {
+    tasks.cancel();
+    if (rpc_server != nullptr) rpc_server->set_history(nullptr);
+  }
 
   Task<Status> recover(uint64_t cluster_id);
   // Never returns if the disk fails.
@@ -49,6 +54,8 @@ struct BlockServer::Components {
   AccessControl access;
   ShardTable shards;
   rpc::RpcClient rpc;
+  // Null until the services start.
+  rpc::RpcServer* rpc_server = nullptr;
   uint64_t boot_id;
   bool is_first_boot = false;
   bool is_state_loaded = false;
@@ -103,6 +110,8 @@ Task<Status> BlockServer::Components::store_boot_records() {
 
 void BlockServer::Components::start_services(rpc::RpcServer& server) {
   const auto is_caught_up = [this] { return host.is_caught_up(); };
+  rpc_server = &server;
+  server.set_history(&access.get_fence_table().stamp);
   evictor.emplace(environment, disk, store);
   host.start_services(server);
   data_service.emplace(environment, server, disk, layout, store, access, shards);

@@ -34,7 +34,7 @@ class DataService {
                                               rpc::CallContext& context);
   // Validates the rows of a request, and waits for its turn and for the lease.
   Task<Result<Range>> admit_request(uint64_t first_row, uint64_t row_count, bool is_background,
-                                    Incarnation caller);
+                                    const rpc::CallContext& context);
   // True if a direct write of `runs` logs the sectors that await a write-back, instead of waiting for it.
   bool should_replace_buffered_sectors(const std::vector<ShardRun>& runs) const;
   // Writes `data`, whose first sector is that of the first run. Returns once it is durable.

@@ -38,7 +38,7 @@ auto ShardService::allocate_shards(const proto::AllocateShardsRequest& request, 
     free_count -= row_count;
   }
   for (const ShardRows& shard : shards) {
-    CO_RETURN_IF_ERROR(co_await admit_change(context.caller));
+    CO_RETURN_IF_ERROR(co_await admit_change(context));
     CO_RETURN_IF_ERROR(table_.allocate_rows(shard));
   }
   lock.reset();
@@ -52,7 +52,7 @@ Task<Result<proto::TrimShardsReply>> ShardService::trim_shards(const proto::Trim
   if (!table_.is_complete()) co_return make_incomplete_table_error();
   proto::TrimShardsReply reply;
   for (const proto::ShardRows& shard : request.shards()) {
-    CO_RETURN_IF_ERROR(co_await admit_change(context.caller));
+    CO_RETURN_IF_ERROR(co_await admit_change(context));
     if (!table_.trim_rows(decode_shard_rows(shard))) *reply.add_refused_shards() = shard.id();
   }
   lock.reset();
@@ -64,7 +64,7 @@ Task<Result<proto::TrimShardsReply>> ShardService::trim_shards(const proto::Trim
 auto ShardService::adopt_shards(const proto::AdoptShardsRequest& request, rpc::CallContext& context)
     -> Task<ChangeResult> {
   for (const proto::AdoptedShard& shard : request.shards()) {
-    CO_RETURN_IF_ERROR(co_await admit_change(context.caller));
+    CO_RETURN_IF_ERROR(co_await admit_change(context));
     // A delayed request must not restore rows that have been trimmed since.
     if (table_.is_complete()) break;
     CO_RETURN_IF_ERROR(table_.adopt_rows(decode_shard_rows(shard.rows()), shard.base_sector()));
@@ -74,7 +74,7 @@ auto ShardService::adopt_shards(const proto::AdoptShardsRequest& request, rpc::C
 
 auto ShardService::complete_shard_table(const proto::CompleteShardTableRequest& request,
                                         rpc::CallContext& context) -> Task<ChangeResult> {
-  CO_RETURN_IF_ERROR(co_await admit_change(context.caller));
+  CO_RETURN_IF_ERROR(co_await admit_change(context));
   if (request.table_instance() != instance_)
     co_return make_error(ClusterError::kSuperseded, "the block server has restarted");
   table_.store_header(request.reconciled_boot_id());
@@ -83,8 +83,7 @@ auto ShardService::complete_shard_table(const proto::CompleteShardTableRequest& 
 
 Task<Result<proto::ListShardsReply>> ShardService::list_shards(const proto::ListShardsRequest& request,
                                                                rpc::CallContext& context) {
-  co_await access_.wait_for_lease(context.caller);
-  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  CO_RETURN_IF_ERROR(co_await access_.admit_caller(context));
   proto::ListShardsReply reply;
   reply.set_table_instance(instance_);
   reply.set_is_complete(table_.is_complete());
@@ -98,8 +97,7 @@ Task<Result<proto::ListShardsReply>> ShardService::list_shards(const proto::List
 
 Task<Result<proto::PageQuotaReply>> ShardService::exchange_page_quota(const proto::PageQuotaRequest& request,
                                                                       rpc::CallContext& context) {
-  co_await access_.wait_for_lease(context.caller);
-  CO_RETURN_IF_ERROR(access_.check_access(context.caller));
+  CO_RETURN_IF_ERROR(co_await access_.admit_caller(context));
   PageArea& area = store_.get_page_area();
   area.accept_grant(request.sector_count());
   // Each request ends the wait of the previous one, whose caller may be gone.
@@ -116,10 +114,10 @@ Task<Result<proto::PageQuotaReply>> ShardService::exchange_page_quota(const prot
   co_return reply;
 }
 
-Task<Status> ShardService::admit_change(Incarnation caller) {
-  co_await access_.wait_for_lease(caller);
+Task<Status> ShardService::admit_change(const rpc::CallContext& context) {
+  CO_RETURN_IF_ERROR(co_await access_.admit_caller(context));
   co_await store_.wait_for_space();
-  co_return access_.check_access(caller);
+  co_return access_.check_access(context.caller);
 }
 
 auto ShardService::commit_changes(Incarnation caller) -> Task<ChangeResult> {

@@ -29,7 +29,7 @@ class ShardService {
   Task<Result<proto::PageQuotaReply>> exchange_page_quota(const proto::PageQuotaRequest& request,
                                                           rpc::CallContext& context);
   // After a success, `caller` may make one change of the table before its next suspension.
-  Task<Status> admit_change(Incarnation caller);
+  Task<Status> admit_change(const rpc::CallContext& context);
   // Returns once the changes are durable.
   Task<ChangeResult> commit_changes(Incarnation caller);
   // Records `sequence`, and returns false if `caller` has sent a higher one.

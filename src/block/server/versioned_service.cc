@@ -35,7 +35,7 @@ Task<Result<Reply>> VersionedService::serve_request(const Request& request, rpc:
             .caller = context.caller,
             .replica = *replica,
             .key = StoreKey::decode(request.replica_set(), request.entry())};
-  if (!call.is_exempt()) co_await access_.wait_for_lease(call.caller);
+  if (!call.is_exempt()) CO_RETURN_IF_ERROR(co_await access_.admit_caller(context));
   if (!replica->is_caught_up() && replica->is_member()) {
     const TimePoint deadline = environment_.runtime.get_time() + kAdmissionTimeout;
     while (!replica->is_caught_up() && co_await replica->get_condition().wait_until(deadline)) {

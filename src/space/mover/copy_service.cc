@@ -16,6 +16,7 @@ Task<Result<proto::SpaceCopyReply>> CopyService::handle_copy(const proto::SpaceC
     clients_ = std::make_shared<Clients>(environment_, context.caller);
   }
   const std::shared_ptr<Clients> clients = clients_;
+  clients->history = *context.caller_history;
   const Semaphore::Permit permit = co_await step_slots_.acquire();
   environment_.count_event("copy_step_count");
   StepExecutor executor(environment_.runtime, clients->blocks, std::move(step));

@@ -7,7 +7,7 @@
 namespace gyrefs::space {
 
 // Runs in each block server process, and executes the CopySteps of the leader. Its reads and writes carry the
-// leader's incarnation, so the fence of a leader stops its copies too (P4).
+// leader's incarnation and history, so the fence of a leader stops its copies too (P4).
 class CopyService {
  public:
   CopyService(const Environment& environment, rpc::RpcServer& server);
@@ -15,8 +15,11 @@ class CopyService {
  private:
   struct Clients {
     Clients(const Environment& environment, Incarnation leader)
-        : rpc(environment, leader), blocks(environment, rpc, block::TrafficClass::kBackground) {}
+        : rpc(environment, leader), blocks(environment, rpc, block::TrafficClass::kBackground) {
+      rpc.set_history(&history);
+    }
 
+    TermHistory history;
     rpc::RpcClient rpc;
     block::BlockClient blocks;
   };

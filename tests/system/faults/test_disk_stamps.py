@@ -3,7 +3,9 @@
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from damage_support import get_report
 from disk_format_support import extract_image
 from disk_stamps_support import (STAMP_SECONDS, copy_disk, make_small_cluster, start_processes,
@@ -98,3 +100,44 @@ def test_disk_without_an_instance_id_and_a_stamp_is_refused_after_the_upgrade(ma
     assert describe_tree(cluster.mounts[0]) == expected_files
     swap_disk_with_copy(cluster, name)
     cluster.start(name)
+
+
+def start_and_mount(cluster, server_names):
+    """Starts the manager before the node, so that equal disks give the node equal incarnations."""
+    start_and_wait_for_leader(cluster, [*server_names, "manager-0"])
+    cluster.start("node-0")
+
+
+@pytest.mark.parametrize("is_reformatted", [False, True], ids=["outdated_images", "another_cluster"])
+def test_files_survive_the_return_of_all_current_disks_under_a_mounted_node(make_cluster, is_reformatted):
+    cluster, server_names = make_small_cluster(make_cluster, 3)
+    cluster.down()
+    for name in server_names:
+        copy_disk(cluster, name)
+    start_and_mount(cluster, server_names)
+    expected_files = {cluster.mounts[0] / f"current-{index}": os.urandom(47_008) for index in range(4)}
+    for path, data in expected_files.items():
+        path.write_bytes(data)
+    cluster.kill_all()
+    for name in server_names:
+        swap_disk_with_copy(cluster, name)
+    if is_reformatted:
+        run_gyrefs("format", cluster.config_path, "--force")
+        # This uses up as many incarnations as the first start on the current disks.
+        start_and_mount(cluster, server_names)
+        cluster.down()
+    start_and_mount(cluster, server_names)
+    # The log of this incarnation becomes longer than the one on the current disks.
+    for index in range(40):
+        (cluster.mounts[0] / f"abandoned-{index}").mkdir()
+    cluster.kill(*server_names)
+    with ThreadPoolExecutor() as executor:
+        # The node retries the log write of this call until the current disks answer.
+        executor.submit(os.mkdir, cluster.mounts[0] / "pending")
+        time.sleep(5)
+        for name in server_names:
+            swap_disk_with_copy(cluster, name)
+        start_processes(cluster, server_names)
+    cluster.down()
+    start_and_mount(cluster, server_names)
+    assert [path.name for path, data in expected_files.items() if path.read_bytes() != data] == []

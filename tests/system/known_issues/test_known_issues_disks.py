@@ -1,20 +1,15 @@
 """Open bugs in the rebuild and replacement of disks."""
 
 import json
-import os
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from damage_support import get_report
 from disk_management_support import edit_config, get_address, select_address
-from disk_stamps_support import copy_disk, make_small_cluster, start_processes, swap_disk_with_copy
 from fault_support import get_leader
-from harness import make_command, run_gyrefs, wait_until
-from known_issue_support import is_successful, mark_known_issue
+from harness import make_command, wait_until
 from namespace_cluster import NamespaceCluster
-from rollback_support import start_and_wait_for_leader
 
 
 def run_administration_command(cluster, *arguments):
@@ -71,53 +66,3 @@ def test_stopped_block_server_is_replaced_during_a_change_of_the_leader(make_clu
             command.kill()
             cluster.kill_all()
     assert command.returncode == 0, error_message
-
-
-def try_read_file(path):
-    try:
-        return path.read_bytes()
-    except OSError as error:
-        return error
-
-
-def start_and_mount(cluster, server_names):
-    """Starts the manager before the node, so that equal disks give the node equal incarnations."""
-    start_and_wait_for_leader(cluster, [*server_names, "manager-0"])
-    cluster.start("node-0")
-
-
-@mark_known_issue("block servers accept the incarnation of a node that joined on other disks", strict=True)
-@pytest.mark.parametrize("is_reformatted", [False, True], ids=["outdated_images", "another_cluster"])
-def test_files_survive_the_return_of_all_current_disks_under_a_mounted_node(make_cluster, is_reformatted):
-    cluster, server_names = make_small_cluster(make_cluster, 3)
-    cluster.expects_clean_fsck = False
-    cluster.down()
-    for name in server_names:
-        copy_disk(cluster, name)
-    start_and_mount(cluster, server_names)
-    expected_files = {cluster.mounts[0] / f"current-{index}": os.urandom(47_008) for index in range(4)}
-    for path, data in expected_files.items():
-        path.write_bytes(data)
-    cluster.kill_all()
-    for name in server_names:
-        swap_disk_with_copy(cluster, name)
-    if is_reformatted:
-        run_gyrefs("format", cluster.config_path, "--force")
-        # This uses up as many incarnations as the first start on the current disks.
-        start_and_mount(cluster, server_names)
-        cluster.down()
-    start_and_mount(cluster, server_names)
-    # The log of this incarnation becomes longer than the one on the current disks.
-    for index in range(40):
-        (cluster.mounts[0] / f"abandoned-{index}").mkdir()
-    cluster.kill(*server_names)
-    with ThreadPoolExecutor() as executor:
-        # The node retries the log write of this call until the current disks answer.
-        executor.submit(is_successful, os.mkdir, cluster.mounts[0] / "pending")
-        time.sleep(5)
-        for name in server_names:
-            swap_disk_with_copy(cluster, name)
-        start_processes(cluster, server_names)
-    cluster.down()
-    start_and_mount(cluster, server_names)
-    assert [path.name for path, data in expected_files.items() if try_read_file(path) != data] == []

@@ -29,12 +29,10 @@ class StampRegistryTest : public testing::Test {
 
   // Each of `up_disks` has acknowledged the previous epoch, and every other disk epoch 1.
   static block::DiskStamp make_stamp(Epoch epoch, const std::vector<DiskId>& up_disks = {0, 1, 2, 3, 4}) {
-    block::DiskStamp stamp{.history_id = 1,
-                           .epoch = epoch,
-                           .terms = {{1, 1}},
-                           .acknowledged_epochs = std::vector<Epoch>(kDiskCount, 1),
-                           .up_disks = up_disks,
-                           .up_group_count = static_cast<uint32_t>(up_disks.size())};
+    block::DiskStamp stamp{{.history_id = 1, .epoch = epoch, .terms = {{1, 1}}},
+                           std::vector<Epoch>(kDiskCount, 1),
+                           up_disks,
+                           static_cast<uint32_t>(up_disks.size())};
     for (const DiskId disk : up_disks) stamp.acknowledged_epochs[disk] = epoch - 1;
     return stamp;
   }

@@ -109,6 +109,20 @@ class DiskStampTest : public testing::Test {
     EXPECT_EQ(get_counter("probe_metadata_loss"), 0);
   }
 
+  // The nodes and managers keep running.
+  void swap_images_under_members(Duration outage) {
+    for (SimulatedProcess* process : cluster_->block_servers) {
+      if (!process->is_crashed()) process->crash(CrashKind::kPowerLoss);
+    }
+    simulator_.run_for(outage);
+    swap_images();
+    start_disks(list_all_disks());
+  }
+
+  static cluster::ClusterView get_view(const TestNode& node) {
+    return node.get_instance().get_context().membership.get_view();
+  }
+
   uint64_t get_counter(const std::string& name) { return simulator_.get_counter_total(name); }
 
   Simulator simulator_{1};
@@ -193,7 +207,7 @@ TEST_F(DiskStampTest, LeaderAnswersNoRenewalWithADivergedStamp) {
   create_cluster(3);
   const cluster::ClusterView view = start_node().get_instance().get_context().membership.get_view();
   rpc::RpcClient rpc(simulator_.get_environment(), kNoIncarnation);
-  const auto count_replies = [&](const block::StampId& stamp_id) {
+  const auto count_replies = [&](const StampId& stamp_id) {
     proto::RenewDiskLeaseRequest request;
     *request.mutable_disk() = block::encode_disk_entry(view.disk_table.entries[0]);
     *request.mutable_stamp_id() = block::encode_stamp_id(stamp_id);
@@ -201,10 +215,87 @@ TEST_F(DiskStampTest, LeaderAnswersNoRenewalWithADivergedStamp) {
       return simulator_.run(rpc.call<proto::RenewDiskLeaseReply>(rpc::Peer{manager.address}, request)).ok();
     });
   };
-  block::StampId stamp_id = view.stamp.get_id();
+  StampId stamp_id = view.stamp.get_id();
   EXPECT_EQ(count_replies(stamp_id), 1);
   ++stamp_id.term_id;
   EXPECT_EQ(count_replies(stamp_id), 0);
+}
+
+TEST_F(DiskStampTest, NodeThatJoinedOnImagesWritesNothingToTheCurrentDisks) {
+  create_cluster(3);
+  stop_cluster();
+  take_images(list_all_disks());
+  const auto start_with_node = [this]() -> TestNode& {
+    start_cluster(list_all_disks());
+    simulator_.run_for(30s);
+    return start_node();
+  };
+  TestNode& current_node = start_with_node();
+  const Incarnation incarnation = current_node.get_incarnation();
+  current_node.write(inode_, 0, "new");
+  stop_cluster();
+  swap_images();
+
+  TestNode& image_node = start_with_node();
+  ASSERT_EQ(image_node.get_incarnation(), incarnation);
+  const FileHandle handle = image_node.get_handle(inode_);
+  for (int write_count = 0; write_count < 40; ++write_count) image_node.write(inode_, 0, "bad");
+  // The node does not learn of its expulsion, and retries the log write of this call.
+  for (SimulatedProcess* manager : cluster_->managers)
+    simulator_.get_network().partition(image_node.get_host(), manager->get_host());
+  stop_disks(list_all_disks());
+  image_node.start([handle](FileSystem& files) { return files.write(handle, 0, Buffer::copy_from("bad")); });
+  swap_images_under_members(1s);
+  EXPECT_EQ(read_file(), "new");
+  EXPECT_TRUE(get_view(nodes_.back()).damage.is_empty());
+  EXPECT_GT(get_counter("probe_rpc_diverged_caller"), 0);
+}
+
+TEST_F(DiskStampTest, RequestThatWaitsForTheFirstLeaseIsComparedWithItsStamp) {
+  create_cluster(3);
+  simulator_.run_for(5s);
+  TermHistory history = get_view(nodes_.front()).stamp;
+  stop_cluster();
+  history.terms.push_back({.first_epoch = ++history.epoch, .id = 1});
+  start_cluster(list_all_disks());
+  rpc::RpcClient rpc(simulator_.get_environment(), /*incarnation=*/1000);
+  rpc.set_history(&history);
+  const rpc::Peer peer{simulator_.get_config().block_servers[0].address};
+  while (get_counter("probe_rpc_diverged_caller") == 0)
+    ASSERT_FALSE(simulator_.run(rpc.call<proto::ListShardsReply>(peer, proto::ListShardsRequest())).ok());
+}
+
+TEST_F(DiskStampTest, MemberThatImagesListIsExpelledAfterALaterTerm) {
+  create_cluster(3);
+  const Incarnation incarnation = nodes_.front().get_incarnation();
+  stop_disks(list_all_disks());
+  take_images(list_all_disks());
+  simulator_.run_for(5s);
+  start_disks(list_all_disks());
+  write_file("new");
+  ASSERT_NE(get_view(start_node()).find_active_member(incarnation), nullptr);
+  swap_images_under_members(5s);
+  // Its refused requests would expel it only after 12 s.
+  simulator_.run_for(5s);
+  EXPECT_NE(nodes_.front().get_node().get_incarnation(), incarnation);
+  EXPECT_EQ(read_file(), "old");
+}
+
+TEST_F(DiskStampTest, DiskTableOfImagesDoesNotOutliveThem) {
+  create_cluster(4);
+  roll_back(list_all_disks());
+  start_cluster(list_all_disks());
+  TestNode& node = start_node();
+  manager::DiskOperations operations(node.get_process().get_environment(),
+                                     [](const manager::DiskProgress&) {});
+  ASSERT_OK(
+      node.get_process().run(operations.remove_disk(simulator_.get_config().block_servers[0].name), 10min));
+  swap_images_under_members(5s);
+  ASSERT_TRUE(has_leader());
+  EXPECT_EQ(read_file(), "new");
+  EXPECT_EQ(get_view(nodes_.back()).disk_table.count_active_disks(), 4);
+  EXPECT_TRUE(get_view(nodes_.back()).damage.is_empty());
+  EXPECT_EQ(node.get_process().get_environment().disk_directory.get_table().count_active_disks(), 4);
 }
 
 TEST_F(DiskStampTest, RepairAcceptsOutdatedImages) {
