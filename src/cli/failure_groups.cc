@@ -21,6 +21,10 @@ constexpr std::array kGroupNameSeparators{"\t",     "-",      "_",      "\u00a0"
 
 bool has_default_group(const DiskEntry& disk) { return disk.failure_group == disk.address.host; }
 
+bool is_loopback(const IpAddresses& addresses) {
+  return !addresses.empty() && std::ranges::all_of(addresses, &boost::asio::ip::address::is_loopback);
+}
+
 std::string describe_spelling_split(const DiskEntry& first, const DiskEntry& second) {
   return fmt::format("the failure groups [{}] of {} and [{}] of {} differ only in spelling",
                      first.failure_group, first.name, second.failure_group, second.name);
@@ -118,7 +122,8 @@ Status check_initial_groups(const Config& config) {
   }
   const Machine local_machine = describe_local_machine();
   std::vector<Machine> machines(disks.size());
-  for (size_t index = 0; index < disks.size(); ++index) {
+  const bool is_trial = std::ranges::all_of(lookups, is_loopback, &std::shared_future<IpAddresses>::get);
+  for (size_t index = 0; index < disks.size() && !is_trial; ++index) {
     if (has_any_address(local_machine, lookups[index].get())) machines[index].set_machine_id("local");
   }
   const FailureGroupSplits splits = find_group_splits(disks, machines, config.fault_tolerance);
@@ -142,9 +147,14 @@ Task<Status> check_added_group(AdminClient client, DiskEntry server) {
   const auto machine = std::ranges::find_if(machines, [&](const Machine& candidate) {
     return !candidate.machine_id().empty() && has_any_address(candidate, addresses);
   });
+  bool is_trial = is_loopback(addresses);
+  for (const DiskEntry& disk : disks) {
+    if (is_trial && disk.has_address())
+      is_trial = is_loopback(co_await resolve_host(client.runtime, disk.address.host));
+  }
   const size_t tolerance = client.config.fault_tolerance;
   const size_t known_count = find_group_splits(disks, machines, tolerance).descriptions.size();
-  machines.push_back(machine == machines.end() ? Machine() : *machine);
+  machines.push_back(is_trial || machine == machines.end() ? Machine() : *machine);
   disks.push_back(std::move(server));
   const FailureGroupSplits splits = find_group_splits(disks, machines, tolerance);
   co_return splits.descriptions.size() == known_count ? Status()

@@ -3,7 +3,8 @@
 #include "cli/machine.h"
 
 // A split is a pair of failure groups that fail together. Either their names differ only in spelling, or they
-// have block servers on one machine, of which at least one has the default failure_group.
+// have block servers on one machine, of which at least one has the default failure_group. The checks accept
+// the second kind in a trial cluster, whose block servers all have loopback addresses.
 namespace gyrefs::cli {
 
 // Returns `name` in ASCII lower case, without a final dot, and without spaces, hyphens and underscores except

@@ -12,6 +12,10 @@
 namespace gyrefs::cluster {
 namespace {
 
+constexpr std::string_view kUnconfirmedMessage =
+    "a block server that is down may have newer contents. Start the block servers that are down, each on a "
+    "zeroed disk if its own is lost";
+
 constexpr size_t kSampledDiskCount = 32;
 
 // Adds the entries and placement groups that follow from `config`, if `table` has none.
@@ -36,6 +40,10 @@ const PlacementGroup& DiskSurvey::get_record_group() const { return find_record_
 
 bool DiskSurvey::has_waiting_disk() const {
   return !list_disks(std::bind_front(&DiskSurvey::is_waiting, this)).empty();
+}
+
+bool DiskSurvey::needs_admission(DiskId disk) const {
+  return is_waiting(disk) && replies[disk]->wait().cause() != proto::DiskWait::UNCONFIRMED;
 }
 
 bool DiskSurvey::has_diverged_disk() const {
@@ -81,8 +89,7 @@ bool DiskSurvey::is_admission_blocked(const Config& config) const {
 
 bool DiskSurvey::has_too_many_waiting_disks(const Config& config) const {
   const auto is_waiting_with_metadata = [this](DiskId disk) {
-    return is_waiting(disk) && replies[disk]->wait().cause() != proto::DiskWait::UNCONFIRMED &&
-           table.count_replicas(disk) > 0;
+    return needs_admission(disk) && table.count_replicas(disk) > 0;
   };
   return has_diverged_disk() || list_failure_groups(is_waiting_with_metadata).size() > config.fault_tolerance;
 }
@@ -93,11 +100,11 @@ std::string DiskSurvey::describe_blocked_admission(const Config& config) const {
     descriptions.push_back(
         fmt::format("{} ({})", table.entries[disk].name, describe_wait_cause(replies[disk]->wait().cause())));
   }
-  return fmt::format("disks wait for admission: {}; {}", fmt::join(descriptions, ", "),
-                     has_diverged_disk()
-                         ? std::string(kDivergenceMessage)
-                         : describe_admission_refusal(
-                               config, list_failure_groups(std::bind_front(&DiskSurvey::has_failed, this))));
+  std::string remedy =
+      describe_admission_refusal(config, list_failure_groups(std::bind_front(&DiskSurvey::has_failed, this)));
+  if (list_disks(std::bind_front(&DiskSurvey::needs_admission, this)).empty()) remedy = kUnconfirmedMessage;
+  if (has_diverged_disk()) remedy = kDivergenceMessage;
+  return fmt::format("disks wait for admission: {}; {}", fmt::join(descriptions, ", "), remedy);
 }
 
 std::string_view describe_wait_cause(proto::DiskWait::Cause cause) {

@@ -28,6 +28,8 @@ struct DiskSurvey {
   bool has_failed(DiskId disk) const {
     return !has_answered(disk) || is_waiting(disk) || replies[disk]->has_incomplete_replica();
   }
+  // True if the disk waits, and the start of another block server cannot confirm it as current.
+  bool needs_admission(DiskId disk) const;
   bool has_waiting_disk() const;
   bool has_diverged_disk() const;
   bool needs_salvage() const;

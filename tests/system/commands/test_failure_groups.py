@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import pytest
-from disk_management_support import ADDED, append_server, edit_config
+from disk_management_support import ADDED, append_server
 from harness import get_error_message, make_command, run_gyrefs, wait_until
 from namespace_cluster import NamespaceCluster
 
@@ -20,25 +20,23 @@ def write_config(directory, hosts, groups):
     return path
 
 
-@pytest.mark.parametrize("hosts, groups, cause", [
-    (["127.0.0.1"] * 3, ["rack 1", "Rack\u00a01 ", "rack 2"], "differ only in spelling"),
-    (["127.0.0.1", "127.0.0.2", "127.0.0.3"], [None] * 3, "disk0 and disk1 are on the same machine"),
-    (["127.0.0.1"] * 3, ["first", "second", None], "disk0 and disk2 are on the same machine"),
-], ids=["spelling", "default_groups", "one_default_group"])
 @pytest.mark.parametrize("name", [[], ["disk0"]], ids=["all_disks", "one_disk"])
-def test_format_refuses_a_split_group(tmp_path, hosts, groups, cause, name):
-    path = write_config(tmp_path, hosts, groups)
+def test_format_refuses_a_split_group(tmp_path, name):
+    path = write_config(tmp_path, ["127.0.0.1"] * 3, ["rack 1", "Rack\u00a01 ", "rack 2"])
     message = get_error_message("format", path, *name)
-    assert cause in message and "set failure_group" in message
+    assert "differ only in spelling" in message and "set failure_group" in message
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_format_accepts_default_groups_on_loopback(tmp_path):
+    run_gyrefs("format", write_config(tmp_path, ["127.0.0.1", "127.0.0.2", "127.0.0.3"], [None] * 3))
+    assert len(list(tmp_path.glob("*.img"))) == 3
 
 
 def test_disk_add_refuses_a_split_group(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=3, managers=1)
     append_server(cluster, group="Group 1")
     assert "differ only in spelling" in get_error_message("disk", "add", cluster.config_path, ADDED)
-    edit_config(cluster, 'failure_group = "Group 1"', "")
-    assert "same machine" in get_error_message("disk", "add", cluster.config_path, ADDED)
     report = json.loads(run_gyrefs("status", cluster.config_path, "--json").stdout)
     assert (len(report["disks"]), report["warnings"], report["effective_fault_tolerance"]) == (3, [], 1)
     cluster.config_path.write_text(cluster.config_path.read_text().rpartition("[[block_server]]")[0])
@@ -58,6 +56,29 @@ class SharedMachineCluster(NamespaceCluster):
             return super().make_daemon_command(name, config_path)
         command = make_command("block-server", config_path, name)
         return self._make_namespace_command("block-server-0", *command)
+
+    def get_error_on_shared_machine(self, *arguments):
+        command = self._make_namespace_command("block-server-0", *make_command(*arguments))
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert result.returncode == 1
+        return result.stderr
+
+
+def test_shared_machine_is_refused_outside_a_loopback_cluster(make_cluster, tmp_path_factory):
+    cluster = make_cluster(cluster_type=SharedMachineCluster, nodes=1, block_servers=3, managers=1)
+    hosts = [cluster.addresses[name] for name in cluster.get_names("block-server")]
+    for groups in ([None] * 3, ["first", None, "third"]):
+        path = write_config(tmp_path_factory.mktemp("format"), hosts, groups)
+        for name in ([], ["disk0"]):
+            message = cluster.get_error_on_shared_machine("format", path, *name)
+            assert "disk0 and disk1 are on the same machine" in message and "set failure_group" in message
+        assert list(path.parent.iterdir()) == [path]
+    config_text = cluster.config_path.read_text()
+    cluster.config_path.write_text(
+        f'{config_text}\n[[block_server]]\nname = "{ADDED}"\naddress = "{hosts[2]}:7999"\n'
+        'failure_group = "added"\ndisk = "added.img"\ndisk_size = "64MiB"\ndata_only = true\n')
+    assert "same machine" in cluster.get_error_on_shared_machine("disk", "add", cluster.config_path, ADDED)
+    cluster.config_path.write_text(config_text)
 
 
 def test_status_gives_the_tolerance_of_an_existing_split(make_cluster):

@@ -62,6 +62,8 @@ def test_rollback_beside_a_disk_that_was_down_returns_no_old_contents(make_clust
     swap_disk_with_copy(cluster, restored_name)
     start_processes(cluster, [restored_name, down_name, "manager-0"])
     wait_for_disk_state(cluster, [down_name], "unconfirmed")
+    [problem] = [problem for problem in get_report(cluster)["problems"] if "admission" in problem]
+    assert "zeroed disk" in problem and "--repair" not in problem
     start_processes(cluster, [current_name, "node-0"])
     assert path.read_bytes() == b"new"
     wait_until(lambda: get_report(cluster)["health"] == "healthy")
