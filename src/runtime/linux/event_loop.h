@@ -20,21 +20,26 @@ namespace asio = boost::asio;
 using Descriptor = asio::posix::stream_descriptor;
 
 // The Asio contexts of a LinuxRuntime: one for its event loop, and one that its worker threads share.
+// Only the first has descriptors: an event in a shared context also wakes a second thread, to poll meanwhile.
 class EventLoop {
  public:
+  using Transfer = std::function<void(bool is_on_worker)>;
+
+  // A transfer of at most this size takes less time than waking a worker.
+  static constexpr size_t kMaxSmallTransferSize = 64 * kKiB;
+
   EventLoop(size_t worker_count, Duration spin_duration);
   ~EventLoop();
 
   asio::io_context& get_context() { return context_; }
   asio::io_context& get_worker_context() { return worker_context_; }
-  // False if the process started with one usable CPU, where a handoff to a worker only adds context switches.
-  bool has_parallel_workers() const { return has_parallel_workers_; }
 
   // Runs `callback` before the loop next polls, so that one system call submits the I/O of a whole turn.
   void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
   void run_deferred();
-  // Returns the number of callbacks in the current call of run_deferred.
-  size_t get_deferred_count() const { return deferred_count_; }
+  // Runs `transfer`, which copies and authenticates `size` bytes, now or later in this turn, or on a worker.
+  // The event loop takes a bounded share of each turn's transfers, which saves two thread switches for each.
+  void start_transfer(size_t size, Transfer transfer);
   // Runs the ready handlers of the event loop's context. If `may_block` is set, first waits for one.
   void run_handlers(bool may_block);
 
@@ -56,9 +61,12 @@ class EventLoop {
   WorkGuard worker_guard_{worker_context_.get_executor()};
   WorkGuard guard_{context_.get_executor()};
   std::vector<std::function<void()>> deferred_;
-  size_t deferred_count_ = 0;
+  // The share of the event loop in the current turn.
+  size_t small_transfer_count_ = 0;
+  Transfer large_transfer_;
   std::vector<std::thread> workers_;
 
+  // False if the process started with one usable CPU, where a handoff to a worker only adds context switches.
   const bool has_parallel_workers_;
   Duration spin_duration_;
   // The last wait ended within spin_duration_, so the next one probably does too.

@@ -68,7 +68,10 @@ class FrameDecoder {
   Status copy_from(std::span<const uint8_t> bytes, std::list<Frame>& frames);
   void set_max_part_size(size_t size) { max_part_size_ = size; }
   void set_key(const FrameKey& key) { key_ = key; }
-  bool is_inside_frame() const { return part_ != Part::kDescriptor; }
+  // The size of the header and payload of the current frame, and how many bytes of that frame have not
+  // arrived. Both are 0 until its descriptor is complete.
+  size_t get_frame_size() const;
+  size_t get_missing_size() const;
 
  private:
   enum class Part : uint8_t { kDescriptor, kHeader, kPayload, kCode };
