@@ -32,6 +32,8 @@ class Buffer {
   // then never reused, so the next allocation of the memory costs page faults. Has no effect unless the
   // buffer is an allocation of whole pages.
   void enable_zero_copy() const;
+  // Allows the reuse of the pages again. Requires that every peer has received what was sent from them.
+  void disable_zero_copy() const;
   bool is_zero_copy() const;
 
  private:

@@ -34,12 +34,12 @@ class SplicePipe {
   std::array<int, 2> descriptors_{-1, -1};
 };
 
-ssize_t splice_vectors(int socket, std::span<const iovec> vectors) {
+ssize_t splice_vectors(int socket, std::span<const iovec> vectors, bool has_more) {
   thread_local std::optional<SplicePipe> pipe;
   if (!pipe) pipe.emplace();
   const ssize_t piped_size = vmsplice(pipe->get_write_end(), vectors.data(), vectors.size(), 0);
   const ssize_t sent_size =
-      piped_size < 0 ? -1 : splice(pipe->get_read_end(), nullptr, socket, nullptr, piped_size, 0);
+      piped_size < 0 ? -1 : splice(pipe->get_read_end(), nullptr, socket, nullptr, piped_size, has_more ? SPLICE_F_MORE : 0);
   // The thread's next call may be for another socket, so unsent pages are discarded with the pipe.
   if (sent_size < 0 || sent_size < piped_size) {
     const int error_number = errno;
@@ -53,7 +53,7 @@ ssize_t splice_vectors(int socket, std::span<const iovec> vectors) {
 
 ssize_t send_vectors(int socket, const SendVectors& bytes) {
   if (bytes.is_zero_copy) {
-    const ssize_t sent_size = splice_vectors(socket, bytes.vectors);
+    const ssize_t sent_size = splice_vectors(socket, bytes.vectors, bytes.has_more);
     // The process may lack descriptors for the pipe, or the right to splice. A copy needs neither, and fails
     // too if the connection has broken.
     if (sent_size >= 0 || errno == EAGAIN) return sent_size;
