@@ -78,9 +78,9 @@ bool ClientChannel::handle_frame(Frame frame) {
   if (prefix->type == FrameType::kPong) {
     const auto bulk_channel = client_.channels_.find({key_.first, Lane::kBulk});
     if (bulk_channel != client_.channels_.end()) bulk_channel->second->has_received_pong_ = true;
-    return true;
+  } else if (prefix->type != FrameType::kReply) {
+    return false;
   }
-  if (prefix->type != FrameType::kReply) return false;
   const auto call = calls_.find(prefix->call_id);
   if (call == calls_.end()) return true;
   if (prefix->error_code != 0) call->status = make_error(prefix->error_code, get_body(frame.header));

@@ -18,6 +18,12 @@ Task<Status> RpcClient::drain(Address address, Lane lane) {
       .status();
 }
 
+Task<Status> RpcClient::ping(Address address, Lane lane, Duration timeout) {
+  co_return (co_await exchange_frames(std::move(address), encode_header({.type = FrameType::kPing}),
+                                      {.lane = lane, .timeout = timeout}))
+      .status();
+}
+
 Status RpcClient::get_handshake_error(const Address& address) const {
   const auto entry = handshake_errors_.find(address);
   return entry == handshake_errors_.end() ? Status() : entry->second;

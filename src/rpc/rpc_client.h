@@ -65,6 +65,10 @@ class RpcClient {
   // running or can still start.
   Task<Status> drain(Address address, Lane lane);
 
+  // Succeeds once the peer has received the earlier requests on the current connection of `lane`. It does not
+  // wait for their handlers.
+  Task<Status> ping(Address address, Lane lane, Duration timeout = Duration::max());
+
   // Returns the error of the last connection attempt to `address` if the server ended its handshake: EACCES
   // for a refusal, and kUnreachable if it closed the connection. A call reports both as kUnreachable.
   Status get_handshake_error(const Address& address) const;

@@ -111,7 +111,7 @@ bool RpcServer::dispatch_frame(const std::shared_ptr<ServerSession>& session, Fr
   const auto prefix = decode_prefix(frame.header);
   if (!prefix || session->connection == nullptr) return false;
   if (prefix->type == FrameType::kPing) {
-    session->connection->send({encode_header({.type = FrameType::kPong})});
+    session->connection->send({encode_header({.type = FrameType::kPong, .call_id = prefix->call_id})});
     return true;
   }
   if (prefix->type != FrameType::kRequest && prefix->type != FrameType::kDrain) return false;

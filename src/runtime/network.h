@@ -14,8 +14,8 @@ namespace gyrefs::inline runtime {
 
 // Each lane has its own connections, so that file data cannot delay control messages.
 enum class Lane : uint8_t {
-  kControl,  // Served by the event loop, for latency.
-  kBulk,     // Served by worker threads, for throughput.
+  kControl,
+  kBulk,
 };
 
 // Selects how corruption of a payload in transit is detected, so that no byte is checksummed twice.

@@ -227,12 +227,16 @@ void SimulatedNetwork::transmit(const std::shared_ptr<Socket>& receiver, std::op
     if (events_.get_random_bool(options_.long_delay_probability)) {
       arrival_time += events_.get_random_duration({}, options_.maximum_long_delay);
     }
-    if (frame && options_.bytes_per_second > 0) {
+    const auto host_rate = options_.bytes_per_second_by_receiver.find(receiver->process.get_host());
+    const uint64_t bytes_per_second = host_rate == options_.bytes_per_second_by_receiver.end()
+                                          ? options_.bytes_per_second
+                                          : host_rate->second;
+    if (frame && bytes_per_second > 0) {
       if (!receiver->in_flight.empty()) {
         arrival_time = std::max(arrival_time, receiver->in_flight.back().arrival_time);
       }
       const size_t size = frame->header.size() + get_total_size(frame->payload);
-      arrival_time += Duration(1s) * size / options_.bytes_per_second;
+      arrival_time += Duration(1s) * size / bytes_per_second;
     }
   }
   receiver->in_flight.push_back({arrival_time, std::move(frame)});

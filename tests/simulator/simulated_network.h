@@ -13,6 +13,8 @@ struct NetworkOptions {
   Duration maximum_latency = 200us;
   // For each direction of each connection. 0 is unlimited.
   uint64_t bytes_per_second = 0;
+  // Replaces it for the connections to these hosts.
+  std::map<std::string, uint64_t> bytes_per_second_by_receiver{};
   // The probabilities apply to each frame between different hosts. A delay also holds the later frames.
   double long_delay_probability = 0;
   Duration maximum_long_delay = 2s;

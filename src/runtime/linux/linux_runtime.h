@@ -15,7 +15,7 @@ class LinuxRuntime final : public Runtime {
   static constexpr size_t kDefaultWorkerCount = 4;
   static constexpr Duration kDefaultSpinDuration = 200us;
 
-  // The workers run post_to_worker and the bulk lane. They block all signals. One more thread starts when a
+  // The workers run post_to_worker and large transfers. They block all signals. One more thread starts when a
   // host name is first resolved.
   //
   // While events arrive less than `spin_duration` apart and no other thread needs the CPU, the event loop

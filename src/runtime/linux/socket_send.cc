@@ -38,8 +38,9 @@ ssize_t splice_vectors(int socket, std::span<const iovec> vectors, bool has_more
   thread_local std::optional<SplicePipe> pipe;
   if (!pipe) pipe.emplace();
   const ssize_t piped_size = vmsplice(pipe->get_write_end(), vectors.data(), vectors.size(), 0);
-  const ssize_t sent_size =
-      piped_size < 0 ? -1 : splice(pipe->get_read_end(), nullptr, socket, nullptr, piped_size, has_more ? SPLICE_F_MORE : 0);
+  const ssize_t sent_size = piped_size < 0 ? -1
+                                           : splice(pipe->get_read_end(), nullptr, socket, nullptr,
+                                                    piped_size, has_more ? SPLICE_F_MORE : 0);
   // The thread's next call may be for another socket, so unsent pages are discarded with the pipe.
   if (sent_size < 0 || sent_size < piped_size) {
     const int error_number = errno;

@@ -29,6 +29,8 @@ class PieceWriter {
                      PieceProgress& progress);
   // Returns false when the last shard has stalled and `region` is retired. Otherwise it never returns.
   Task<bool> wait_for_stalled_shard(const OpenRegion& region, PieceProgress& progress);
+  // Waits for as long as the last shard of a piece may take after the others, which took `duration`.
+  Task<> wait_for_stall_timeout(DiskId disk, Duration duration);
   void detect_slow_disks(const RegionLayout& layout, const PieceProgress& progress);
 
   Environment environment_;

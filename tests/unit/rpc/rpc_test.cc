@@ -141,6 +141,18 @@ TEST_F(RpcTest, DrainWaitsForHandlerOfBrokenConnection) {
   EXPECT_THAT(history.finished, ElementsAre("slow"));
 }
 
+TEST_F(RpcTest, PingWaitsForTheDeliveryOfEarlierRequestsButNotForTheirHandlers) {
+  network.get_options().bytes_per_second = kMiB;
+  const Buffer payload = Buffer::allocate_zeroed(kMiB);
+  EXPECT_ERROR(ETIMEDOUT,
+               run_call("large", 1min, {.lane = Lane::kBulk, .timeout = 100ms, .payload = {payload}}));
+  EXPECT_OK(simulator.run(client.ping(address, Lane::kControl, 100ms)));
+  EXPECT_ERROR(ETIMEDOUT, simulator.run(client.ping(address, Lane::kBulk, 100ms)));
+  EXPECT_OK(simulator.run(client.ping(address, Lane::kBulk)));
+  EXPECT_THAT(history.started, ElementsAre("large"));
+  EXPECT_TRUE(history.finished.empty());
+}
+
 TEST_F(RpcTest, BoundsPayloadsOfUnfinishedCalls) {
   const Buffer payload = Buffer::allocate_zeroed(Frame::kMaxPartSize);
   for (int index = 0; index < 5; ++index) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sodium.h>
 
 #include <numeric>
 
@@ -103,6 +104,22 @@ TEST_P(FrameChecksumTest, AuthenticationCodeDependsOnTheKeyAndTheFrameIndex) {
   std::ranges::copy(std::span(stream).subspan(2 * bytes_.size(), sizeof(AuthenticationCode)),
                     std::span(stream).last(sizeof(AuthenticationCode)).begin());
   EXPECT_ERROR(EBADMSG, count_decoded_frames(stream, key));
+}
+
+TEST(AuthenticationCodeTest, EqualsThePoly1305OfLibsodium) {
+  const FrameKey key{{1, 2, 3}, 0};
+  const std::array<uint8_t, crypto_stream_chacha20_NONCEBYTES> nonce{5};
+  std::array<uint8_t, crypto_onetimeauth_KEYBYTES> one_time_key{};
+  crypto_stream_chacha20(one_time_key.data(), one_time_key.size(), nonce.data(), key.bytes.data());
+  for (const size_t size : {2, 17, 255, 4096, 300001}) {
+    const Buffer bytes = Buffer::allocate(size);
+    std::iota(bytes.data(), bytes.data() + size, 0);
+    AuthenticationCode expected{};
+    crypto_onetimeauth(expected.data(), bytes.data(), size, one_time_key.data());
+    const Frame frame{std::string(bytes.get_view().substr(1, 1)), {bytes.get_slice(2, size - 2)}};
+    EXPECT_EQ(compute_authentication_code(key, 5, std::as_bytes(std::span(bytes.data(), 1)), frame),
+              expected);
+  }
 }
 
 TEST(SectorChecksumTest, RejectsSectorThatChangedBeforeItWasSent) {

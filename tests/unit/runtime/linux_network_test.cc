@@ -45,6 +45,10 @@ TEST(FrameCodecTest, ToleratesAnySplitOfTheStream) {
     iovec vector{};
     ASSERT_EQ(encoder.fill_vectors({&vector, 1}).vectors.size(), 1);
     const size_t size = 1 + generator() % vector.iov_len;
+    if (decoder.get_frame_size() > 0) {
+      EXPECT_GE(decoder.get_missing_size(), vector.iov_len);
+      EXPECT_LE(decoder.get_missing_size(), decoder.get_frame_size());
+    }
     ASSERT_OK(decoder.copy_from({static_cast<uint8_t*>(vector.iov_base), size}, frames));
     encoder.consume(size);
   }
@@ -135,6 +139,17 @@ TEST_P(LinuxNetworkTest, CancelledReceiveLosesNothingAndCloseEndsStream) {
   EXPECT_FALSE(runtime.run(server->receive()).has_value());
   server->send({"discarded"});
   EXPECT_FALSE(runtime.run(server->receive()).has_value());
+}
+
+// The reader of a large frame raises the low watermark of its socket, which must not hide what follows.
+TEST_P(LinuxNetworkTest, DeliversEachFrameWithoutAFurtherOne) {
+  client->set_frame_keys({{1}, 0}, {{2}, 0});
+  server->set_frame_keys({{2}, 0}, {{1}, 0});
+  for (uint64_t index = 0; index < 100; ++index) {
+    const Frame frame = make_frame(index, index % 2 == 0 ? 4 * kMiB : 10);
+    client->send(frame);
+    ASSERT_TRUE(are_frames_equal(runtime.run(server->receive()).value(), frame));
+  }
 }
 
 TEST_P(LinuxNetworkTest, ClosesDuringLargeTransfer) {

@@ -162,6 +162,45 @@ TEST(RepairTest, RewritesAPieceWithAStalledShard) {
   cluster.expect_consistent(writes);
 }
 
+// Returns the duration of a write of 1 MiB, whose shard for disk 3 takes `transfer_time` in the network.
+Duration measure_write_over_slow_link(SpaceCluster& cluster, Duration transfer_time) {
+  std::vector<StoredData> writes{cluster.write(0, kMiB)};
+  auto& rates = cluster.get_simulator().get_network().get_options().bytes_per_second_by_receiver;
+  rates[cluster.get_fixture().get_block_server(3).get_host()] = 256 * kKiB * 1s / transfer_time;
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  writes.push_back(cluster.write(0, kMiB));
+  const Duration duration = cluster.get_simulator().get_time() - start_time;
+  rates.clear();
+  cluster.expect_consistent(writes);
+  return duration;
+}
+
+TEST(RepairTest, WaitsForAShardThatCongestionDelays) {
+  SpaceCluster cluster;
+  EXPECT_GT(measure_write_over_slow_link(cluster, 300ms), 300ms);
+  EXPECT_GT(cluster.get_count("probe_shard_write_congested"), 0);
+  EXPECT_EQ(cluster.get_count("probe_space_stalled_shard_cancelled"), 0);
+}
+
+TEST(RepairTest, RewritesAPieceWhoseShardHasASlowLink) {
+  SpaceCluster cluster;
+  EXPECT_LT(measure_write_over_slow_link(cluster, 2s), 600ms);
+  EXPECT_EQ(cluster.get_count("probe_space_stalled_shard_cancelled"), 1);
+}
+
+TEST(RepairTest, RewritesAPieceWhoseServerIsSilent) {
+  SpaceCluster cluster;
+  std::vector<StoredData> writes{cluster.write(0, kMiB)};
+  SimulatedNetwork& network = cluster.get_simulator().get_network();
+  network.partition(cluster.get_process(0).get_host(), cluster.get_fixture().get_block_server(3).get_host());
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  writes.push_back(cluster.write(0, kMiB));
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 250ms);
+  EXPECT_EQ(cluster.get_count("probe_space_stalled_shard_cancelled"), 1);
+  network.heal_all();
+  cluster.expect_consistent(writes);
+}
+
 TEST(RepairTest, StopsWritingToASlowDisk) {
   SpaceCluster cluster;
   cluster.get_fixture().get_disk(3).get_options() = {.minimum_latency = 20ms, .maximum_latency = 30ms};
