@@ -23,6 +23,8 @@ class RoleBalancer {
   // Returns null if this node is not the metanode.
   RolePolicy* find_policy(InodeId id) const;
   bool has_opened(InodeId id) const;
+  // As RequestWindow::only_watcher.
+  std::optional<Incarnation> find_only_watcher(InodeId id) const;
   Task<NodeLoad> measure_load(Duration duration) const;
   // Runs until an interval has no remote request.
   Task<> run_reviews();

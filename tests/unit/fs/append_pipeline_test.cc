@@ -1,0 +1,119 @@
+// The serial round trips of an append, and appends that are applied but not durable yet.
+
+#include "file_system_fixture.h"
+
+namespace gyrefs::fs {
+namespace {
+
+// Only messages take virtual time, so a latency divided by kRoundTrip counts serial round trips.
+class AppendPipelineTest : public FileSystemFixture {
+ protected:
+  static constexpr Duration kRoundTrip = 3ms;
+  static constexpr uint64_t kRecordSize = 64;
+  static constexpr size_t kAppenderCount = 12;
+
+  AppendPipelineTest() {
+    // A change of the mode moves the metanode role.
+    EXPECT_OK(metanode_.run([&](FileSystem& fs) { return fs.set_attributes(log_, {.mode = 0600}); }));
+    metanode_.get_handle(log_, OpenMode::kUnreadable);
+    auto& options = simulator_.get_network().get_options();
+    options.minimum_latency = options.maximum_latency = kRoundTrip / 2;
+    for (SimulatedDisk* disk : cluster_.disks)
+      disk->get_options().minimum_latency = disk->get_options().maximum_latency = 1us;
+  }
+
+  void TearDown() override {
+    is_stopping_ = true;
+    wait_until([&] { return loop_count_ == 0; });
+    EXPECT_THAT(run_fsck(), testing::IsEmpty());
+  }
+
+  Task<> run_appends(TestNode& node, FileHandle file) {
+    Runtime& runtime = node.get_process();
+    while (!is_stopping_) {
+      co_await runtime.sleep_for(runtime.get_random_number() % 20'000 * 1us);
+      const TimePoint start_time = runtime.get_time();
+      EXPECT_OK(co_await node.get_node().run([file](FileSystem& fs) {
+        return fs.append(file, Buffer::copy_from(std::string(kRecordSize, 'r')));
+      }));
+      total_latency_ += runtime.get_time() - start_time;
+      ++append_count_;
+    }
+    --loop_count_;
+  }
+
+  // With `reads_beyond_end`, it reads as tail does. Otherwise it reads up to the size from a stat.
+  Task<> run_monitor(TestNode& node, FileHandle file, bool reads_beyond_end) {
+    for (uint64_t offset = 0; !is_stopping_; co_await node.get_process().sleep_for(10ms)) {
+      const auto attributes =
+          co_await node.get_node().run([&](FileSystem& fs) { return fs.get_attributes(log_); });
+      const uint64_t size = reads_beyond_end ? kMiB : attributes.value().size - offset;
+      const auto data =
+          co_await node.get_node().run([&](FileSystem& fs) { return fs.read(file, offset, size); });
+      offset += get_total_size(data.value());
+      EXPECT_GE(offset, attributes->size);
+      EXPECT_EQ(offset % kRecordSize, 0);
+    }
+    --loop_count_;
+  }
+
+  void start_appenders() {
+    for (size_t index = 0; index < kAppenderCount; ++index) {
+      TestNode& node = nodes_.emplace_back(simulator_.add_process(fmt::format("appender-{}", index)));
+      ++loop_count_;
+      node.get_process().spawn(run_appends(node, node.get_handle(log_, OpenMode::kUnreadable)));
+    }
+  }
+
+  void start_monitor(TestNode& node, bool reads_beyond_end) {
+    ++loop_count_;
+    node.get_process().spawn(run_monitor(node, node.get_handle(log_), reads_beyond_end));
+  }
+
+  // Returns the mean for an append in the steady state.
+  double measure_round_trips() {
+    simulator_.run_for(2s);
+    total_latency_ = {};
+    append_count_ = 0;
+    simulator_.run_for(1s);
+    const double round_trip_count = 1.0 * total_latency_ / kRoundTrip / static_cast<double>(append_count_);
+    RecordProperty("round_trip_count", std::to_string(round_trip_count));
+    return round_trip_count;
+  }
+
+  TestNode& metanode_ = nodes_[0];
+  TestNode& first_node_ = nodes_[1];
+  TestNode& second_node_ = nodes_[2];
+  const InodeId log_ = metanode_.create_file("log");
+  Duration total_latency_{};
+  uint64_t append_count_ = 0;
+  uint64_t loop_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+TEST_F(AppendPipelineTest, AppendDoesNotWaitForTheCommitOfAnotherNode) {
+  start_appenders();
+  EXPECT_LT(measure_round_trips(), 2.2);
+}
+
+TEST_F(AppendPipelineTest, OneMonitorAddsNoRoundTrip) {
+  start_appenders();
+  start_monitor(first_node_, false);
+  EXPECT_LT(measure_round_trips(), 2.2);
+}
+
+TEST_F(AppendPipelineTest, OneMonitorThatReadsBeyondTheEndAddsNoRoundTrip) {
+  start_appenders();
+  start_monitor(first_node_, true);
+  EXPECT_LT(measure_round_trips(), 2.2);
+}
+
+TEST_F(AppendPipelineTest, TwoMonitorsAddOnlyTheAnnouncement) {
+  start_appenders();
+  start_monitor(first_node_, false);
+  start_monitor(second_node_, true);
+  EXPECT_LT(measure_round_trips(), 3.7);
+}
+
+}  // namespace
+}  // namespace gyrefs::fs
