@@ -1,6 +1,7 @@
 #include "fuse/caller/short_read_tracker.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/checksum.h"
 
@@ -18,6 +19,11 @@ uint64_t compute_prefix_checksum(const BufferList& data, uint64_t size) {
     size -= part_size;
   }
   return checksum;
+}
+
+bool is_continued_by(uint32_t thread_id, const Transfer& transfer, const ShortReadTracker::ShortRead& read) {
+  return read.thread_id == thread_id && read.range.end == transfer.offset &&
+         read.sizes.contains(Range{transfer.size, transfer.size + 1});
 }
 
 }  // namespace
@@ -39,12 +45,13 @@ void ShortReadTracker::record_short_read(uint32_t thread_id, const Transfer& tra
                     .sizes = {missing_size, may_be_longer ? kInfinity : missing_size + 1}});
 }
 
+bool ShortReadTracker::may_continue_read(uint32_t thread_id, const Transfer& transfer) const {
+  return std::ranges::any_of(reads_, std::bind_front(is_continued_by, thread_id, std::cref(transfer)));
+}
+
 std::vector<ShortReadTracker::ShortRead> ShortReadTracker::take_continued_reads(uint32_t thread_id,
                                                                                 const Transfer& transfer) {
-  const auto is_continued = [&](const ShortRead& read) {
-    return read.thread_id == thread_id && read.range.end == transfer.offset &&
-           read.sizes.contains(Range{transfer.size, transfer.size + 1});
-  };
+  const auto is_continued = std::bind_front(is_continued_by, thread_id, std::cref(transfer));
   std::vector<ShortRead> matches;
   std::ranges::copy_if(reads_, std::back_inserter(matches), is_continued);
   if (!matches.empty()) reads_.erase(std::ranges::find_if(reads_, is_continued));

@@ -29,6 +29,7 @@ class ShortReadTracker {
   // `data` from `offset` on.
   void record_short_read(uint32_t thread_id, const Transfer& transfer, uint64_t offset,
                          const BufferList& data, uint64_t max_buffer_count);
+  bool may_continue_read(uint32_t thread_id, const Transfer& transfer) const;
   // Returns all reads that `transfer` may continue, and forgets the oldest of them.
   std::vector<ShortRead> take_continued_reads(uint32_t thread_id, const Transfer& transfer);
 

@@ -391,6 +391,7 @@ std::optional<bool> is_in_ring_write(const CallerThread& thread, const char* cal
 // For a thread whose registers show `submission`. A call that is returning can have the file, the offset and
 // the first bytes of a ring's WRITE, so the data decides only if the stack does not.
 bool is_ring_request(const CallerThread& thread, const Submission& submission, const Transfer& transfer) {
+  if (!transfer.may_interrupt_system_call) return false;
   const std::optional<bool> is_ring_write =
       transfer.direction == Direction::kWrite ? is_in_ring_write(thread, "vfs_write") : std::nullopt;
   return is_ring_write ? *is_ring_write : may_be_ring_request(thread, submission, transfer);
@@ -400,7 +401,7 @@ bool is_ring_request(const CallerThread& thread, const Submission& submission, c
 // Only the stack tells an entry in progress from a finished one with equal data.
 Result<TransferCall> exclude_ring_write(const CallerThread& thread, const SystemCall& system_call,
                                         const Transfer& transfer, TransferCall call) {
-  if (transfer.direction == Direction::kRead) return call;
+  if (transfer.direction == Direction::kRead || !transfer.may_interrupt_system_call) return call;
   const std::optional<bool> is_ring_write = is_in_ring_write(thread, call.is_libaio ? "aio_write" : "splice");
   if (is_ring_write == true) return identify_ring_entry(thread, system_call, transfer);
   if (is_ring_write == false) return call;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <climits>
+
 #include "base/buffer.h"
 #include "fuse/caller/submissions.h"
 #include "fuse/channel/kernel_features.h"
@@ -9,6 +11,9 @@ namespace gyrefs::fuse {
 
 // A READ or WRITE that may be the first request of its call.
 struct Transfer {
+  // True if no further request follows in the call, and io_uring would continue it at the right offset.
+  bool is_self_contained() const { return !has_offset_defect && !limit.can_be_filled_by(size, IOV_MAX); }
+
   Direction direction = Direction::kRead;
   uint64_t file_number = 0;
   uint64_t inode_number = 0;
@@ -17,6 +22,8 @@ struct Transfer {
   RequestLimit limit;
   // The kernel would not advance the offset of an io_uring request on this file (see KernelFeatures).
   bool has_offset_defect = false;
+  // io_uring may have sent the request from a thread whose registers show another system call.
+  bool may_interrupt_system_call = true;
   // The previous request of this file and direction that had a replaced entry was at the same offset.
   bool repeats_replaced_entry = false;
 

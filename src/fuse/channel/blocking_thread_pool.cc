@@ -44,8 +44,10 @@ struct BlockingThreadPool::Queue {
 };
 
 struct BlockingThreadPool::SharedState : std::enable_shared_from_this<SharedState> {
-  // Adds `job` unless it is null, and starts a thread if the queue needs one. Returns false if it has none.
-  bool update_queue(QueueId queue_id, std::shared_ptr<Job> job);
+  enum class Supply : uint8_t { kNoThread, kBusyThreads, kThreadForEachJob };
+
+  // Adds `job` unless it is null, and starts a thread if the queue needs one.
+  Supply update_queue(QueueId queue_id, std::shared_ptr<Job> job);
   void serve_queue(QueueId queue_id);
 
   size_t max_thread_count = 0;
@@ -58,7 +60,7 @@ struct BlockingThreadPool::SharedState : std::enable_shared_from_this<SharedStat
   bool is_stopped = false;
 };
 
-bool BlockingThreadPool::SharedState::update_queue(QueueId queue_id, std::shared_ptr<Job> job) {
+auto BlockingThreadPool::SharedState::update_queue(QueueId queue_id, std::shared_ptr<Job> job) -> Supply {
   std::unique_lock lock(mutex);
   if (!queues.contains(queue_id)) queues[queue_id] = std::make_shared<Queue>();
   const std::shared_ptr<Queue> queue = queues[queue_id];
@@ -73,13 +75,14 @@ bool BlockingThreadPool::SharedState::update_queue(QueueId queue_id, std::shared
       ++queue->thread_count;
       ++queue->idle_thread_count;
     } catch (const std::system_error&) {
-      if (queue->thread_count == 0) return false;
+      if (queue->thread_count == 0) return Supply::kNoThread;
     }
   }
+  const bool has_enough_threads = queue->jobs.size() <= queue->idle_thread_count;
   // A thread that wakes while the mutex is held would sleep once more.
   lock.unlock();
   queue->job_added.notify_one();
-  return true;
+  return has_enough_threads ? Supply::kThreadForEachJob : Supply::kBusyThreads;
 }
 
 void BlockingThreadPool::SharedState::serve_queue(QueueId queue_id) {
@@ -133,7 +136,7 @@ BlockingThreadPool::~BlockingThreadPool() {
 
 Status BlockingThreadPool::start_notification_queue(int device_descriptor) {
   state_->device_descriptor = device_descriptor;
-  if (state_->update_queue(kNotificationQueue, nullptr)) return {};
+  if (state_->update_queue(kNotificationQueue, nullptr) != SharedState::Supply::kNoThread) return {};
   return make_system_error(EAGAIN, "cannot start a notifier thread");
 }
 
@@ -147,8 +150,11 @@ Task<bool> BlockingThreadPool::run_function(QueueId queue_id, Function function,
     const std::lock_guard lock(state->mutex);
     if (state->queues.contains(queue_id)) std::erase(state->queues[queue_id]->jobs, job);
   };
-  if (!state_->update_queue(queue_id, job)) co_return false;
-  while (queue_id == kNotificationQueue && !job->has_started && get_boot_time() < deadline) {
+  const SharedState::Supply supply = state_->update_queue(queue_id, job);
+  if (supply == SharedState::Supply::kNoThread) co_return false;
+  // A timer outlasts a job that starts at once, and would wake the event loop again.
+  while (queue_id == kNotificationQueue && supply == SharedState::Supply::kBusyThreads && !job->has_started &&
+         get_boot_time() < deadline) {
     if (co_await finished.wait_until(get_boot_time() + kBlockedQueueDelay)) co_return true;
     state_->update_queue(queue_id, nullptr);
   }

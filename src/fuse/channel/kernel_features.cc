@@ -13,6 +13,7 @@
 #include <cstring>
 #include <fstream>
 #include <future>
+#include <map>
 
 #include "base/range.h"
 #include "fuse/channel/device.h"
@@ -154,13 +155,19 @@ Result<KernelFeatures> serve_probe() {
   if (device < 0) return make_error(errno, "cannot open /dev/fuse");
   std::future<Result<KernelFeatures>> features = std::async(std::launch::async, run_probe_calls, device);
   std::array<fuse_in_header, FUSE_MIN_READ_BUFFER / sizeof(fuse_in_header) + 1> request{};
+  // The thread of the first request with each opcode.
+  std::map<uint32_t, uint32_t> thread_ids;
   while (features.wait_for(kProbePollInterval) != std::future_status::ready) {
-    if (read(device, request.data(), sizeof(request)) > 0)
-      write_reply(device, request[0].unique, make_probe_reply(request[0].opcode)).IgnoreError();
+    if (read(device, request.data(), sizeof(request)) <= 0) continue;
+    thread_ids.emplace(request[0].opcode, request[0].pid);
+    write_reply(device, request[0].unique, make_probe_reply(request[0].opcode)).IgnoreError();
   }
   // Fails the FLUSH requests of the exiting thread.
   close(device);
-  return features.get();
+  ASSIGN_OR_RETURN(KernelFeatures result, features.get());
+  // The first WRITE is that of io_uring without O_DIRECT.
+  result.uses_ring_worker_for_writes = thread_ids[FUSE_WRITE] != thread_ids[FUSE_OPEN];
+  return result;
 }
 
 }  // namespace
@@ -200,9 +207,11 @@ KernelFeatures probe_kernel_features(spdlog::logger& logger) {
   const Result<KernelFeatures> result = serve_probe();
   if (!result.ok()) logger.info("cannot probe the kernel: {}", std::string(result.status().message()));
   const KernelFeatures features = result.value_or(KernelFeatures());
-  logger.info("kernel features: advances_ring_offset={} advances_direct_ring_offset={} has_noappend_flag={}",
-              features.advances_ring_offset, features.advances_direct_ring_offset,
-              features.has_noappend_flag);
+  logger.info(
+      "kernel features: advances_ring_offset={} advances_direct_ring_offset={} has_noappend_flag={} "
+      "uses_ring_worker_for_writes={}",
+      features.advances_ring_offset, features.advances_direct_ring_offset, features.has_noappend_flag,
+      features.uses_ring_worker_for_writes);
   return features;
 }
 

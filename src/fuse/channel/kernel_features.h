@@ -41,6 +41,8 @@ struct KernelFeatures {
   bool advances_direct_ring_offset = false;
   // The kernel accepts RWF_NOAPPEND (Linux 6.9), so a write with O_APPEND need not be an append.
   bool has_noappend_flag = true;
+  // io_uring leaves each write without O_DIRECT to a worker thread, so none interrupts a system call.
+  bool uses_ring_worker_for_writes = false;
   // If false, the other members are assumptions.
   bool is_probed = false;
 };

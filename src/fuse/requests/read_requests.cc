@@ -72,14 +72,21 @@ Task<Reply> begin_read(const HandlerContext& context, const Request& request, co
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(transfer.file_number));
   std::optional<Reply> result;
 
+  // Only a short read or its continuation can have a result that depends on the call.
+  const bool defers_inspection =
+      transfer.is_self_contained() &&
+      !context.calls.get_short_reads(transfer).may_continue_read(request.header.pid, transfer);
   // A small request is nearly always a whole call, so it is read during the inspection.
   TaskGroup early_read(context.runtime);
-  const bool reads_early = transfer.size < UserMemory::kMinCountedSize;
+  const bool reads_early = !defers_inspection && transfer.size < UserMemory::kMinCountedSize;
   if (reads_early) {
     early_read.spawn(internal::store_result(
         context.call(request, &fs::FileSystem::read, file, transfer.offset, transfer.size), result));
   }
-  CO_ASSIGN_OR_RETURN(TransferCall call, co_await context.calls.identify_call(request, transfer));
+  TransferCall call = make_kernel_call(transfer);
+  if (!defers_inspection) {
+    CO_ASSIGN_OR_RETURN(call, co_await context.calls.identify_call(request, transfer));
+  }
   const uint64_t size = call.size.value_or(transfer.size);
   CO_ASSIGN_OR_RETURN(UserMemory::Permit permit, co_await context.calls.get_user_memory().acquire(
                                                      request.header.uid, size, request.deadline));
@@ -87,6 +94,9 @@ Task<Reply> begin_read(const HandlerContext& context, const Request& request, co
   if (!reads_early || size != transfer.size)
     result = co_await context.call(request, &fs::FileSystem::read, file, transfer.offset, size);
   CO_ASSIGN_OR_RETURN(BufferList data, std::move(result).value());
+  if (defers_inspection && get_total_size(data) > 0 && get_total_size(data) < transfer.size) {
+    CO_ASSIGN_OR_RETURN(call, co_await context.calls.identify_call(request, transfer));
+  }
 
   if (size <= transfer.size || get_total_size(data) < transfer.size) {
     context.calls.record_result(request, transfer, call, get_total_size(data));
