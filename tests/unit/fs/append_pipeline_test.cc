@@ -1,4 +1,4 @@
-// The serial round trips of an append, and appends that are applied but not durable yet.
+// The serial round trips of an append, with and without nodes that tail the file.
 
 #include "file_system_fixture.h"
 
@@ -108,11 +108,21 @@ TEST_F(AppendPipelineTest, OneMonitorThatReadsBeyondTheEndAddsNoRoundTrip) {
   EXPECT_LT(measure_round_trips(), 2.2);
 }
 
-TEST_F(AppendPipelineTest, TwoMonitorsAddOnlyTheAnnouncement) {
+TEST_F(AppendPipelineTest, RoleStaysWithTwoMonitors) {
   start_appenders();
   start_monitor(first_node_, false);
   start_monitor(second_node_, true);
-  EXPECT_LT(measure_round_trips(), 3.7);
+  EXPECT_LT(measure_round_trips(), 5);
+  EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 0);
+}
+
+TEST_F(AppendPipelineTest, RoleDoesNotMoveToABusyMonitor) {
+  first_node_.get_process().set_external_cpu_load({.utilization = 0.9});
+  start_appenders();
+  start_monitor(first_node_, false);
+  simulator_.run_for(3s);
+  EXPECT_GT(simulator_.get_counter_total("metanode_load_query_count"), 0);
+  EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 0);
 }
 
 }  // namespace

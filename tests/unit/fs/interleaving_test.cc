@@ -62,6 +62,29 @@ TEST_F(InterleavingTest, BlockMapReplyOmitsAnAppendThatIsNotDurable) {
   EXPECT_EQ((*map)->value().size(), 4);
 }
 
+TEST_F(InterleavingTest, WriteTakesTheTokenOfAnAppendThatIsThenLost) {
+  const FileHandle file = metanode_.get_handle(inode_, OpenMode::kUnreadable);
+  const FileHandle written_file = writer_.get_handle(inode_, OpenMode::kUnreadable);
+  const FileHandle read_file = observer_.get_handle(inode_);
+  ASSERT_OK(metanode_.run([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("kept")); }));
+  partition_from_disks(metanode_);
+  metanode_.start([=](FileSystem& fs) { return fs.append(file, Buffer::copy_from("lost append")); });
+  simulator_.run_for(100ms);
+  const auto status =
+      writer_.start([=](FileSystem& fs) { return fs.write(written_file, 6, Buffer::copy_from("write")); });
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(writer_.get_instance().get_inodes().get(inode_)->dirty.is_empty());
+  const auto data = observer_.start([=](FileSystem& fs) { return fs.read(read_file, 0, 6); });
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(data->has_value());
+  crash_and_recover(metanode_);
+  wait_until([&] { return data->has_value() && status->has_value(); });
+  EXPECT_OK(**status);
+  const std::string expected("kept\0\0write", 11);
+  EXPECT_EQ(concatenate_buffers((*data)->value()).get_view(), expected.substr(0, 6));
+  EXPECT_EQ(observer_.read_file(inode_), expected);
+}
+
 TEST_F(InterleavingTest, BlockMapReplyThatAFlushHasOvertakenIsNotCached) {
   simulator_.get_config().flush_interval = 200ms;
   const auto open_file = [&] { return writer_.run([&](FileSystem& fs) { return fs.open(inode_); }).value(); };
