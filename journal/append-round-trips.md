@@ -1,0 +1,54 @@
+# The round trips of an append
+
+## Problem
+
+On 64 two-core machines, a rank's append to the shared log took 16 ms at the median, 30 ms on the slowest machines, and 44 ms with four ranks on a mount, whose appends
+the kernel runs one at a time. On 253 machines, `d6fd493` needed 50 to 80 ms, of which 33 ms were the confirmation that request leases have since replaced.
+
+The minimum is two round trips: the request, and the commit. `AppendPipelineTest` counts them in virtual time: 12 nodes append with random pauses of up to 20 ms, only
+messages take time, and a monitor calls `stat` and reads the new records every 10 ms. A monitor that reads as `tail` does asks for bytes beyond the end.
+
+| Mean round trips of an append | No monitor | One monitor | One that reads as `tail` does | One of each |
+|---|---|---|---|---|
+| Before (`f65ffabd`) | 2.49 | 3.46 | 5.32 | 5.50 |
+| Only overlapping commits | 2.06 | 3.50 | 4.65 | 4.63 |
+| Only the role on the watcher | 2.49 | 2.49 | 2.53 | 5.50 |
+| Both | 2.06 | 2.12 | 2.12 | 4.63 |
+| Both, pauses of up to 340 ms | 2.04 | 2.05 | 2.05 | 4.80 |
+| Both, pauses of up to 4 s | 2.78 | 3.81 | 5.00 | 5.90 |
+
+## Overlapping commits
+
+A batch held its write pin until it was durable, so an append waited for half of the previous commit on average.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What keeps readers from an append that is not durable? | Nothing new. Mappings and sizes come only from the metanode, which already waits for durability before it answers. The pin ends when the batch is applied. | Narrowing the pin to the batch's bytes, as in [an earlier design](not-merged/commits-in-flight.md). It needs a new operation on pins, and a mutex around it. |
+| When does the next batch start? | After a quarter of the last commit's latency, because the log has four blocks in flight | At once: a burst takes all four, and the next append waits for a whole commit. A fixed interval suits only one round trip time. |
+| And on a fast disk? | Below 1 ms, after the previous commit, as before. That needs no timer. | |
+
+A writer can now get the token of an append that is then lost with its metanode. That append had not returned, and its repetition follows the write
+(`WriteTakesTheTokenOfAnAppendThatIsThenLost`).
+
+With a monitor, the overlap alone gained nothing: the appends then waited for the previous announcement instead.
+
+## The monitor
+
+An append returns only when each watcher's kernel has the size, which is a third round trip. A read beyond the end also takes the token from the metanode.
+
+| Option | Result |
+|---|---|
+| Announce during the commit | Not built. A kernel would have a size that a crash can undo, and `lseek(SEEK_END)` shows that size. |
+| The watcher acknowledges to each sender | Not built. It saves half a round trip, for one more message for each append. |
+| The metanode reads for a node without the token | Not built. It removes the revokes, but not the announcement, and cannot serve the page cache. It is the next step for several monitors that poll within milliseconds. At one poll a second, as with `tail -f`, the revokes take about 1% of the time. |
+| The role moves to the only watcher | Chosen. The announcement and the reads become local, and it is one more reason in `RolePolicy`. |
+
+The appends already depended on that node, so its failure stalls nothing new. A watcher that is far from the disks now pays its distance twice in place of once.
+The load of a node does not show that.
+
+A log with fewer than 16 appends a second stays where it is, and its senders often need a new clock sample for their request lease: the last row of the table.
+
+## Appends of one mount
+
+The kernel takes the inode lock exclusively for each append, so the daemon sees one at a time for a node id. Combining them needs a node id for each writer, which
+changes what `/proc` and inotify show. So there is nothing to combine, and a node keeps one request in flight.
