@@ -57,6 +57,8 @@ class DataService {
   RangeCache cache_;
   Semaphore write_budget_{kMaxWriteBytesInFlight};
   Batcher<> syncs_;
+  // The writes in progress that bypass the sector log, including those that wait for their sync.
+  size_t direct_write_count_ = 0;
   uint64_t write_rate_ = 0;
   TimePoint measurement_time_ = environment_.runtime.get_time();
   uint64_t unmeasured_write_bytes_ = 0;
