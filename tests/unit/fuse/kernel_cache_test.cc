@@ -359,6 +359,34 @@ TEST_F(KernelCacheTest, RaisesSizeToEndOfAppendWithStaleOffset) {
   EXPECT_TRUE(cache_.may_be_append_offset(*node_, 100, 510));
 }
 
+TEST_F(KernelCacheTest, AppendsThatOthersHaveFollowedShareOneLateRaiseOfAWriteOnlyFile) {
+  node_->reader_count = 0;
+  reply_applied_.set();
+  const auto finish_append = [&](uint64_t cached_end, uint64_t append_end, uint64_t file_size) {
+    cache_.record_minimum_size(kFile.inode, 0, file_size);
+    const Request request = make_request(FUSE_WRITE);
+    ASSERT_OK(simulator_.run(cache_.finish_extension(request, node_, 0, cached_end, append_end)));
+  };
+  finish_append(110, 510, 600);
+  finish_append(120, 710, 800);
+  EXPECT_TRUE(events_.empty());
+  EXPECT_TRUE(cache_.may_be_append_offset(*node_, 100, 120));
+  simulator_.run_for(1s);
+  EXPECT_THAT(events_, ElementsAre("raise"));
+  EXPECT_EQ(cached_.size, 800);
+  finish_append(810, 910, 910);
+  EXPECT_EQ(cached_.size, 910);
+}
+
+TEST_F(KernelCacheTest, WriteRulesOutAppendsBelowAnAnnouncedSize) {
+  announce_size(0, 500);
+  EXPECT_TRUE(cache_.may_be_append_offset(*node_, 100, 300));
+  const Request request = make_request(FUSE_WRITE);
+  ASSERT_OK(simulator_.run(cache_.finish_extension(request, node_, 0, 200)));
+  EXPECT_FALSE(cache_.may_be_append_offset(*node_, 100, 300));
+  EXPECT_TRUE(cache_.may_be_append_offset(*node_, 100, 500));
+}
+
 }  // namespace
 
 }  // namespace gyrefs::fuse
