@@ -13,6 +13,8 @@ endforeach()
 
 # fs.proto imports fs_format.proto.
 target_link_libraries(proto_fs PUBLIC proto_fs_format)
+# quota.proto imports storage.proto.
+target_link_libraries(proto_quota PUBLIC proto_storage)
 # These import stamp.proto.
 target_link_libraries(proto_block PUBLIC proto_stamp)
 target_link_libraries(proto_cluster PUBLIC proto_stamp)

@@ -23,6 +23,8 @@ using ObjectId = uint64_t;
 using InodeId = ObjectId;
 constexpr InodeId kRootInode = 1;
 constexpr ObjectId kRegionTableObject = 2;
+constexpr ObjectId kCatalogObject = 3;
+constexpr bool is_inode_id(ObjectId id) { return id != kRegionTableObject && id != kCatalogObject; }
 
 constexpr uint64_t kKiB = 1024;
 constexpr uint64_t kMiB = 1024 * kKiB;

@@ -23,7 +23,12 @@ void add_waiters_command(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_node_command(CLI::App& parent);
 void add_scrub_command(CLI::App& parent);
+void add_usage_command(CLI::App& parent);
+void add_quota_command(CLI::App& parent);
+void add_project_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
+// Adds a subcommand of `gyrefs quota`.
+void add_quota_show_command(CLI::App& quota);
 
 // Flushes stdout, and prints the error of `status` or of the flush. Returns true if there is none.
 bool report_status(Status status);

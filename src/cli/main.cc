@@ -37,6 +37,9 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::cli::add_inspect_command(app);
   gyrefs::cli::add_node_command(app);
   gyrefs::cli::add_scrub_command(app);
+  gyrefs::cli::add_usage_command(app);
+  gyrefs::cli::add_quota_command(app);
+  gyrefs::cli::add_project_command(app);
   gyrefs::cli::add_bench_command(app);
   try {
     app.parse(argument_count, arguments);

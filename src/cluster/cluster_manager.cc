@@ -182,6 +182,10 @@ Task<> ClusterManager::advance_members(Incarnation leader, std::vector<Incarnati
   });
 }
 
+Task<> ClusterManager::enable_quotas(Incarnation leader) {
+  return implementation_->commit_as_leader(leader, [](ClusterView& view) { view.has_quotas = true; });
+}
+
 Task<> ClusterManager::remove_members(Incarnation leader, std::vector<Incarnation> members) {
   return implementation_->commit_as_leader(leader, [members = std::move(members)](ClusterView& view) {
     for (const Incarnation incarnation : members) {

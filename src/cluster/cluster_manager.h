@@ -28,6 +28,8 @@ class ClusterManager {
   Task<> advance_members(Incarnation leader, std::vector<Incarnation> members, MemberState state);
   // Removes members in state kRecovered.
   Task<> remove_members(Incarnation leader, std::vector<Incarnation> members);
+  // Sets ClusterView::has_quotas.
+  Task<> enable_quotas(Incarnation leader);
 
  private:
   class Implementation;

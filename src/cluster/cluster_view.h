@@ -95,6 +95,8 @@ struct ClusterView {
   std::vector<DiskState> disks;
   DamageReport damage;
   block::DiskStamp stamp{};
+  // A quota limit has been set at some time, so writes and creations need credit.
+  bool has_quotas = false;
 
   // An incarnation that joined after this view counts as kActive, and a removed one as kRecovered.
   MemberState get_state(Incarnation incarnation) const {

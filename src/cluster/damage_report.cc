@@ -9,7 +9,9 @@ namespace gyrefs::cluster {
 std::vector<std::string> DamageReport::list_problems() const {
   std::vector<std::string> problems;
   if (is_region_table_damaged()) problems.emplace_back("the region table has lost metadata");
-  if (const size_t count = damaged_objects.size() - damaged_objects.count(kRegionTableObject); count > 0) {
+  if (damaged_objects.contains(kCatalogObject))
+    problems.emplace_back("the catalog has lost metadata, so usage and quota limits may be missing");
+  if (const size_t count = std::ranges::count_if(damaged_objects, is_inode_id); count > 0) {
     problems.push_back(fmt::format("{}{} files or directories have lost metadata",
                                    damaged_objects.size() >= kMaxDamagedObjectCount ? "at least " : "",
                                    count));

@@ -85,6 +85,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
   delta.set_base_epoch(base.epoch);
   delta.set_epoch(view.epoch);
   delta.set_leader(view.leader);
+  delta.set_has_quotas(view.has_quotas);
   delta.set_next_incarnation(view.next_incarnation);
   for (const auto& [incarnation, member] : view.members) {
     const auto previous = base.members.find(incarnation);
@@ -148,6 +149,7 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   if (is_complete || delta.has_stamp()) view.stamp = block::decode_stamp(delta.stamp());
   view.epoch = delta.epoch();
   view.leader = delta.leader();
+  view.has_quotas = delta.has_quotas();
   view.next_incarnation = delta.next_incarnation();
   for (auto& [incarnation, member] : changed_members) {
     view.members.insert_or_assign(view.members.end(), incarnation, std::move(member));

@@ -105,7 +105,8 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .content_time = record.replaced_time() != 0 ? record.replaced_time() : record.modification_time(),
           .generation = record.generation(),
           .permission_version = record.permission_version(),
-          .parent = record.parent()};
+          .parent = record.parent(),
+          .project = record.project()};
 }
 
 void set_permissions(proto::Inode& record, Permissions permissions) {

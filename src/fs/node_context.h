@@ -10,6 +10,8 @@
 
 namespace gyrefs::fs {
 
+class QuotaClient;
+
 // The services of one incarnation on which the file system is built. Copied freely.
 struct NodeContext : Environment {
   cluster::Membership& membership;
@@ -18,6 +20,7 @@ struct NodeContext : Environment {
   token::TokenClient& tokens;
   RequestLeases& request_leases;
   MetadataAdmission& metadata_admission;
+  QuotaClient& quotas;
 
   // Fails once the deadline of Node::run has passed. A change needs ChangeAdmission before it takes effect.
   Task<Status> check_deadline() const {

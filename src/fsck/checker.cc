@@ -7,6 +7,7 @@
 #include "cluster/disk_changes.h"
 #include "fsck/inode_checker.h"
 #include "fsck/namespace_checker.h"
+#include "fsck/usage_checker.h"
 #include "proto/manager.pb.h"
 #include "space/rebuild_stall_reporter.h"
 #include "space/server/table_salvage.h"
@@ -56,6 +57,8 @@ class Checker {
     check_namespace(findings_);
     co_await check_space();
     co_await check_logs();
+    // The repair of an inode changes its charge.
+    if (findings_.inconsistent_inodes.empty()) CO_RETURN_IF_ERROR(co_await check_usage(context_, findings_));
     const auto status = co_await space_.call<proto::SpaceStatusReply>(proto::SpaceStatusRequest());
     // A checkpoint of the table deletes pages, which then look lost. Its new pages look leaked until it has
     // written the root block.
@@ -157,6 +160,10 @@ class Checker {
       co_await check_absent(key, "page of object", id);
     }
     if (id == kRegionTableObject) co_return load_region_table(object);
+    if (id == kCatalogObject) {
+      findings_.is_catalog_damaged = !object.errors.empty();
+      co_return;
+    }
     if (object.exists || !object.lost_keys.empty()) inodes_.add_inode(id, object);
   }
 

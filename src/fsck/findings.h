@@ -7,6 +7,7 @@
 #include "block/versioned_store.h"
 #include "fs/inode_format.h"
 #include "fsck/fsck.h"
+#include "storage/usage_table.h"
 
 namespace gyrefs::fsck {
 
@@ -51,6 +52,7 @@ struct Findings {
   // Objects.
   std::set<InodeId> inconsistent_inodes;
   bool is_region_table_damaged = false;
+  bool is_catalog_damaged = false;
   std::map<std::pair<block::KeySpace, uint64_t>, RangeSet> leaked_blocks;
 
   // Directory entries.
@@ -67,6 +69,9 @@ struct Findings {
   RegionBytes leaked_bytes;
   std::map<InodeId, DamagedExtents> damaged_extents;
   std::set<RegionId> regions_with_invalid_sectors;
+
+  // What the usage of each account lacks.
+  storage::UsageTable usage_corrections;
 };
 
 }  // namespace gyrefs::fsck

@@ -9,6 +9,7 @@
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/directory.h"
 #include "fs/metanode/preallocation_map.h"
+#include "fs/quota/quota_client.h"
 #include "fsck/checker.h"
 #include "proto/cluster.pb.h"
 #include "runtime/combinators.h"
@@ -18,7 +19,7 @@
 namespace gyrefs::fsck {
 namespace {
 
-// A pass repairs one of five stages, and may cause problems of the later ones.
+// A pass repairs one of six stages, and may cause problems of the later ones.
 constexpr int kMaxPassCount = 16;
 constexpr uint64_t kMaxCopySize = 1 * kMiB;
 
@@ -33,7 +34,7 @@ class Repairer {
   Task<Result<bool>> repair_first_stage() {
     for (const auto stage :
          {&Repairer::repair_objects, &Repairer::repair_entries, &Repairer::repair_attributes,
-          &Repairer::finish_cleanups, &Repairer::repair_space}) {
+          &Repairer::finish_cleanups, &Repairer::repair_space, &Repairer::repair_usage}) {
       CO_RETURN_IF_ERROR(co_await (this->*stage)());
       if (has_changes_) break;
     }
@@ -63,6 +64,11 @@ class Repairer {
     if (findings_.is_region_table_damaged) {
       log_step("Rebuilding the region table from its readable entries");
       co_await space::SpaceClient(context_, context_.membership).call(proto::SpaceSalvageRequest());
+    }
+    if (findings_.is_catalog_damaged) {
+      log_step("Rewriting the catalog");
+      CO_RETURN_IF_ERROR(co_await fs::call_quota_manager<proto::RewriteCatalogReply>(
+          context_, proto::RewriteCatalogRequest()));
     }
     co_return Status();
   }
@@ -201,6 +207,14 @@ class Repairer {
       }
     }
     co_return Status();
+  }
+
+  Task<Status> repair_usage() {
+    if (findings_.usage_corrections.is_empty()) co_return Status();
+    log_step("Correcting the usage of {} accounts", findings_.usage_corrections.get_entries().size());
+    storage::Transaction transaction;
+    transaction.get_usage_changes() = findings_.usage_corrections;
+    co_return co_await node_.get_objects().apply(std::move(transaction));
   }
 
   Task<Status> mark_range_lost(InodeId id, Range range) {

@@ -79,9 +79,11 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
     gauges.add("damaged_objects", damage.damaged_objects.size());
     gauges.add("damaged_logs", damage.damaged_logs.size());
   });
+  QuotaManager quotas(context, server, node.get_objects(), manager);
   co_await wait_for_predecessors(membership, cluster::MemberState::kFenced);
-  const Recovery recovery(node, manager);
+  const Recovery recovery(node, manager, quotas);
   co_await wait_for_predecessors(membership, cluster::MemberState::kMetadataReplayed);
+  quotas.start();
   const Environment& environment = context;
   const auto space_manager =
       co_await space::SpaceManager::open(environment, membership, server, node.get_objects());

@@ -9,10 +9,11 @@
 
 namespace gyrefs::manager {
 
-Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager)
+Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager, QuotaManager& quotas)
     : node_(node),
       context_(node.get_context()),
       manager_(manager),
+      quotas_(quotas),
       self_(context_.membership.get_incarnation()),
       replay_step_bytes_(context_.blocks.get_step_size()),
       tasks_(context_.tasks) {
@@ -67,6 +68,7 @@ Task<> Recovery::evict_inodes_periodically() {
 }
 
 Task<> Recovery::retire_logs(Members members) {
+  co_await quotas_.wait_for_retirement(members);
   std::vector<Task<>> deletions;
   for (const Incarnation member : members) {
     // The repair reports and deletes what remains of a damaged log.

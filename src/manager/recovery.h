@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_manager.h"
 #include "fs/node_instance.h"
+#include "manager/quota/quota_manager.h"
 
 namespace gyrefs::manager {
 
@@ -12,7 +13,7 @@ namespace gyrefs::manager {
 class Recovery {
  public:
   // Every earlier leader is fenced.
-  Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager);
+  Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager, QuotaManager& quotas);
 
  private:
   using Members = std::vector<Incarnation>;
@@ -34,6 +35,7 @@ class Recovery {
   fs::NodeInstance& node_;
   const fs::NodeContext& context_;
   cluster::ClusterManager& manager_;
+  QuotaManager& quotas_;
   Incarnation self_;
   // The state from which each member's latest step started.
   std::map<Incarnation, cluster::MemberState> dispatched_states_;

@@ -21,6 +21,9 @@ struct MetadataLog {
   std::set<ObjectId> cleanup_set;
   // By record index: the cleanup ids that first occur in it.
   std::multimap<size_t, ObjectId> new_cleanup_ids;
+  UsageTable usage_totals;
+  // By record index.
+  std::map<size_t, UsageTable> usage_changes;
   Status status;
 };
 
@@ -35,12 +38,15 @@ Task<MetadataLog> seal_metadata_log(const Environment& environment, block::Versi
   proto::MetadataSnapshot snapshot;
   if (!snapshot.ParseFromString(sealed.snapshot)) log.status.Update(parse_error);
   log.cleanup_set.insert(snapshot.cleanup_ids().begin(), snapshot.cleanup_ids().end());
+  log.usage_totals.add_messages(snapshot.usage_totals());
   for (size_t index = 0; index < sealed.records.size(); ++index) {
     proto::MetadataRecord record;
     if (!record.ParseFromString(sealed.records[index])) {
       log.status.Update(parse_error);
       continue;
     }
+    log.usage_totals.add_messages(record.usage_changes());
+    if (!record.usage_changes().empty()) log.usage_changes[index].add_messages(record.usage_changes());
     for (const ObjectId id : record.closed_ids()) log.changes.erase(id);
     for (proto::MetadataChange& change : *record.mutable_changes()) {
       ChangeList& changes = log.changes[change.object_id()];
@@ -191,16 +197,22 @@ class MetadataReplay {
                                 });
   }
 
-  // The trimmed records' cleanup ids extend the snapshot, because concatenated messages merge.
+  // The trimmed records' cleanup ids and usage changes extend the snapshot, because concatenated messages
+  // merge.
   Task<> trim_records(size_t end_index) {
     proto::MetadataSnapshot snapshot;
     const auto end = log_.new_cleanup_ids.lower_bound(end_index);
     for (auto entry = log_.new_cleanup_ids.begin(); entry != end; ++entry)
       snapshot.add_cleanup_ids(entry->second);
+    UsageTable usage;
+    const auto usage_end = log_.usage_changes.lower_bound(end_index);
+    for (auto entry = log_.usage_changes.begin(); entry != usage_end; ++entry) usage.add(entry->second);
+    usage.serialize(*snapshot.mutable_usage_totals());
     // The header must fit in a versioned block on the smallest disk.
     if (log_.sealed.header.value->size() + snapshot.ByteSizeLong() > block::VersionedStore::kMaxValueSize / 2)
       co_return;
     log_.new_cleanup_ids.erase(log_.new_cleanup_ids.begin(), end);
+    log_.usage_changes.erase(log_.usage_changes.begin(), usage_end);
     context_.environment.count_event("probe_sealed_log_trimmed");
     co_await trim_sealed_log(context_.store, block::KeySpace::kMetadataLog, owner_, log_.sealed, end_index,
                              snapshot.SerializeAsString());
@@ -225,6 +237,13 @@ Task<Status> replay_metadata_log(const Environment& environment, block::Versione
 Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,
                                           Incarnation owner, Epoch epoch) {
   co_return (co_await seal_metadata_log(environment, store, owner, epoch)).cleanup_set;
+}
+
+Task<std::optional<UsageTable>> read_usage_totals(const Environment& environment,
+                                                  block::VersionedStore& store, Incarnation owner) {
+  MetadataLog log = co_await seal_metadata_log(environment, store, owner, /*epoch=*/0);
+  if (log.usage_totals.is_empty() && log.usage_changes.empty()) co_return std::nullopt;
+  co_return std::move(log.usage_totals);
 }
 
 Task<Result<EncodedChanges>> read_logged_changes(const Environment& environment, block::VersionedStore& store,

@@ -20,6 +20,9 @@ constexpr size_t kMaxBackgroundCheckpoints = kMaxObjectRequests / 2;
 // block server's log, in a close marker, and in a list of garbage.
 constexpr uint64_t kBlockOverhead = 96;
 
+// Upper bound of the size of a typical proto::AccountUsage.
+constexpr uint64_t kUsageEntrySize = 32;
+
 // The change of one object in a transaction, with the pages that it needs.
 struct PreparedChange {
   ObjectState* state;
@@ -88,10 +91,11 @@ void add_space_demands(PreparedChange& change, bool is_space_short, SpaceDemands
 
 // Returns the space for the pinned `changes` in their objects and in the ring of `owner`.
 SpaceDemands list_space_demands(std::vector<PreparedChange>& changes, Incarnation owner,
-                                size_t cleanup_id_count, bool is_space_short) {
+                                size_t cleanup_id_count, size_t account_count, bool is_space_short) {
   SpaceDemands demands;
-  // An id is in the record, and then in the snapshot.
-  uint64_t logged_bytes = kBlockOverhead + 3 * sizeof(ObjectId) * cleanup_id_count;
+  // An id or an account is in the record, and then in the snapshot.
+  uint64_t logged_bytes =
+      kBlockOverhead + 3 * sizeof(ObjectId) * cleanup_id_count + kUsageEntrySize * account_count;
   for (PreparedChange& change : changes) {
     add_space_demands(change, is_space_short, demands);
     logged_bytes += kBlockOverhead + change.operation_bytes;
@@ -219,7 +223,9 @@ Task<> ObjectStore::wait_for_space() {
 
 Task<Status> ObjectStore::apply(Transaction transaction) {
   CO_RETURN_IF_ERROR(transaction.status_);
-  if (transaction.changes_.empty() && transaction.cleanup_ids_.empty()) co_return Status();
+  if (transaction.changes_.empty() && transaction.cleanup_ids_.empty() &&
+      transaction.usage_changes_.is_empty())
+    co_return Status();
 
   std::vector<PreparedChange> prepared_changes;
   prepared_changes.reserve(transaction.changes_.size());
@@ -239,7 +245,8 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
   for (bool is_space_short = false;;) {
     CO_RETURN_IF_ERROR(co_await pin_all_paths(prepared_changes));
     const SpaceDemands demands =
-        list_space_demands(prepared_changes, owner_, transaction.cleanup_ids_.size(), is_space_short);
+        list_space_demands(prepared_changes, owner_, transaction.cleanup_ids_.size(),
+                           transaction.usage_changes_.get_entries().size(), is_space_short);
     if (auto reservation = store.try_reserve_space(block::MetadataUse::kTransaction, demands)) {
       reservation_.merge(*std::move(reservation));
       break;
@@ -272,6 +279,8 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
   }
   record.mutable_cleanup_ids()->Add(transaction.cleanup_ids_.begin(), transaction.cleanup_ids_.end());
   cleanup_set_.insert(transaction.cleanup_ids_.begin(), transaction.cleanup_ids_.end());
+  transaction.usage_changes_.serialize(*record.mutable_usage_changes());
+  usage_totals_.add(transaction.usage_changes_);
   append_record(record);
   if (std::ranges::any_of(prepared_changes, &PreparedChange::is_deferred)) request_checkpoints();
   co_return Status();
@@ -343,6 +352,7 @@ Task<> ObjectStore::run_checkpoints() {
   block::MetadataReservation reservation = std::move(reservation_);
   proto::MetadataSnapshot snapshot;
   snapshot.mutable_cleanup_ids()->Add(cleanup_set_.begin(), cleanup_set_.end());
+  if (GYREFS_GUARD(usage_snapshot)) usage_totals_.serialize(*snapshot.mutable_usage_totals());
   const std::vector<ObjectId> ids(dirty_ids_.begin(), dirty_ids_.end());
   co_await run_for_each_index(context_->environment.runtime, ids.size(), kMaxBackgroundCheckpoints,
                               [&](size_t index) -> Task<> {

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "storage/lost_keys.h"
 #include "storage/recovery_log.h"
+#include "storage/usage_table.h"
 
 namespace gyrefs::proto {
 class MetadataRecord;
@@ -112,6 +113,8 @@ class Transaction {
   void clear_lost_keys(Object& object);
   // Adds `id` to the store's cleanup set.
   void request_cleanup(ObjectId id);
+  // These are added to the store's usage totals.
+  UsageTable& get_usage_changes() { return usage_changes_; }
 
  private:
   friend class ObjectStore;
@@ -125,6 +128,7 @@ class Transaction {
 
   std::map<ObjectId, Change> changes_;
   std::vector<ObjectId> cleanup_ids_;
+  UsageTable usage_changes_;
   Status status_;
 };
 
@@ -165,6 +169,10 @@ class ObjectStore {
   // read_cleanup_set returns it. Removal is lazy, so that may return removed ids as well.
   void finish_cleanup(ObjectId id) { cleanup_set_.erase(id); }
 
+  // Returns the sums of the usage changes of all applied transactions. They survive trimming, and
+  // read_usage_totals returns them.
+  const UsageTable& get_usage_totals() const { return usage_totals_; }
+
   // Counts the failed reads of tree pages.
   uint64_t get_unreadable_page_count() const;
 
@@ -191,6 +199,7 @@ class ObjectStore {
   // The objects with changes that their root blocks lack.
   std::set<ObjectId> dirty_ids_;
   std::set<ObjectId> cleanup_set_;
+  UsageTable usage_totals_;
   // Close markers that the next record carries.
   std::vector<ObjectId> pending_closed_ids_;
 
@@ -212,5 +221,10 @@ Task<Status> replay_metadata_log(const Environment& environment, block::Versione
 // Returns the cleanup set in the sealed metadata ring of `owner`.
 Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,
                                           Incarnation owner, Epoch epoch);
+
+// Returns the usage totals in what is readable of the sealed metadata ring of `owner`, or nullopt if it has
+// no usage at all.
+Task<std::optional<UsageTable>> read_usage_totals(const Environment& environment,
+                                                  block::VersionedStore& store, Incarnation owner);
 
 }  // namespace gyrefs::storage

@@ -15,6 +15,8 @@ add_test(NAME simulation_with_timeouts_and_request_leases
 add_test(NAME simulation_is_deterministic COMMAND simulate --seed 1000 --seeds 20 --check-determinism)
 add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 add_test(NAME simulation_of_700_nodes_with_full_metadata COMMAND simulate --fill-nodes 700)
+add_test(NAME simulation_with_quotas COMMAND simulate --seed 9500 --seeds 60 --quotas --delays)
+add_test(NAME simulation_of_100_nodes_with_a_quota COMMAND simulate --quota-nodes 100)
 add_test(NAME simulation_with_disk_changes COMMAND simulate --seed 7000 --seeds 40 --change-disks)
 add_test(NAME simulation_with_idle_locks COMMAND simulate --seed 7500 --seeds 100 --idle-locks --delays)
 add_test(NAME simulation_with_wide_stripes COMMAND simulate --seed 8000 --seeds 24 --wide-stripes)

@@ -33,6 +33,7 @@ class Scenario {
     if (fills_disks_ || simulator_.get_random_bool(0.5))
       workloads_.push_back(make_temporary_file_workload(fills_disks_));
     if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload("locked", 6, 1ms));
+    if (options_.has_quotas) workloads_.push_back(make_quota_workload());
     if (options_.has_idle_lock_holders) workloads_.push_back(make_lock_workload("idle-locks", 32, 50ms));
     for (int count = 0; options_.fills_metadata && count < 2; ++count)
       workloads_.push_back(make_metadata_workload(fmt::format("metadata-{}", count)));
@@ -340,6 +341,7 @@ ScenarioResult collect_result(Simulator& simulator, std::vector<std::string> vio
 }
 
 ScenarioResult run_scenario(const ScenarioOptions& options) {
+  if (options.quota_node_count > 0) return run_quota_scenario(options);
   if (options.fill_node_count > 0) return run_fill_scenario(options);
   return options.forecast_node_count > 0 ? run_forecast_scenario(options) : Scenario(options).run();
 }

@@ -25,6 +25,8 @@ struct ScenarioOptions {
   bool has_idle_lock_holders = false;
   // Selects clusters with several stripe classes, and adds writes that are large enough for each.
   bool has_wide_stripes = false;
+  bool has_quotas = false;
+  size_t quota_node_count = 0;
   size_t forecast_node_count = 0;
   size_t fill_node_count = 0;
 };
@@ -46,6 +48,10 @@ ScenarioResult run_scenario(const ScenarioOptions& options);
 // The scenario for a positive forecast_node_count: interleaved writes and appends from every node, during
 // which the checkpoint's metanode and a block server lose power. Every byte is then verified.
 ScenarioResult run_forecast_scenario(const ScenarioOptions& options);
+
+// The scenario for a positive quota_node_count: all nodes write one file until EDQUOT, while a tenth of them
+// and the leader crash. The usage must then be within one write below the limit.
+ScenarioResult run_quota_scenario(const ScenarioOptions& options);
 
 // The scenario for a positive fill_node_count: all nodes add metadata at once until ENOSPC, while a block
 // server and a tenth of them crash. They then verify and remove their files, which must make space.

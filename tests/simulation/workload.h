@@ -128,6 +128,8 @@ std::unique_ptr<Workload> make_namespace_workload();
 std::unique_ptr<Workload> make_temporary_file_workload(bool fills_disks);
 // Small writes with gaps and large extended attributes, which fill a small metadata area.
 std::unique_ptr<Workload> make_metadata_workload(std::string name);
+// Creations, writes and removals at the hard limits of a user and a project.
+std::unique_ptr<Workload> make_quota_workload();
 // Byte-range locks, checked for mutual exclusion, also across their reclaim after an expulsion. Each starts
 // below `offset_count`, and is held for less than 100 times `hold_unit`.
 std::unique_ptr<Workload> make_lock_workload(std::string name, uint64_t offset_count, Duration hold_unit);

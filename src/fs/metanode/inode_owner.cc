@@ -4,6 +4,7 @@
 
 #include "base/invariant.h"
 #include "fs/metanode/block_map.h"
+#include "fs/quota/charge.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -13,6 +14,7 @@ proto::Inode make_root_record(WallTime time) {
   record.set_mode(S_IFDIR | 0755);
   record.set_link_count(2);
   record.set_parent(kRootInode);
+  record.set_is_usage_complete(true);
   record.set_access_time(time);
   record_modification(record, {.wall_time = time});
   return record;
@@ -27,7 +29,7 @@ Task<Result<LockedInode>> require_live(LockedInode inode) {
 }  // namespace
 
 Task<Result<LockedInode>> InodeOwner::lock(InodeId id) {
-  if (id == kRegionTableObject) co_return make_error(ESTALE);
+  if (!is_inode_id(id)) co_return make_error(ESTALE);
   std::optional<token::TokenPin> role_pin =
       context_.tokens.try_pin({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
   if (!role_pin) co_return make_error(ClusterError::kNotMetanode);
@@ -43,7 +45,7 @@ Task<Result<LockedInode>> InodeOwner::lock_live(InodeId id) {
 }
 
 Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId new_id, InodeId served_id) {
-  if (ids.contains(kRegionTableObject)) co_return make_error(ESTALE);
+  if (!std::ranges::all_of(ids, is_inode_id)) co_return make_error(ESTALE);
   co_await wait_for_log_space();
   LockedInodes locked;
   // No other node knows the new id, so its token is outside the acquisition order.
@@ -117,6 +119,7 @@ Task<Status> InodeOwner::apply(InodeChange change) {
     GYREFS_CHECK_INVARIANT(
         I9, !context_.tokens.get_held_range({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite, 0)
                  .is_empty());
+    update_charge(inode->object->get_header(), inode->record, change.transaction.get_usage_changes());
     change.transaction.set_header(*inode->object, serialize_inode(inode->record));
     inode->activity->last_change = context_.runtime.get_time();
   }

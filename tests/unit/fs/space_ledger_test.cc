@@ -115,7 +115,8 @@ TEST(SpaceLedgerTest, OverwritesUseTheCapacityOfAPartitionedBlockServer) {
   Status write_status;
   for (uint64_t end = kBlockSize; end <= file_size && write_status.ok(); end += 2 * kBlockSize)
     write_status = cluster.try_write(file, {end - kBlockSize, end});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_status, Status()), "no data sectors are free");
+  // The timing decides whether the data or the metadata runs out of space first.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_error_code(write_status), ErrorCode()), "No space left on device");
   cluster.expect_contents(file);
 }
 

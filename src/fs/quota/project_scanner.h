@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "fs/client/metadata_reader.h"
+#include "fs/metanode/inode_owner.h"
+
+namespace gyrefs::fs {
+
+// Turns a directory tree into a project, or back, while it is in use. An interrupted scan leaves the root
+// with Inode.is_project_pending, and either scan can follow it. See docs/internals/quotas.md.
+class ProjectScanner {
+ public:
+  // Increments `visited_count` for each directory entry.
+  ProjectScanner(const NodeContext& context, MetadataReader& metadata, InodeOwner& owner, InodeId root,
+                 uint64_t& visited_count)
+      : context_(context), metadata_(metadata), owner_(owner), root_(root), visited_count_(visited_count) {}
+
+  // Fails with EXDEV if a file has a link outside the tree, and with EEXIST if projects would nest. It has
+  // then changed nothing, unless that was caused during the scan.
+  Task<Status> create_project();
+  Task<Status> remove_project();
+
+ private:
+  // A directory and a name.
+  using Link = std::pair<InodeId, std::string>;
+  struct Directory {
+    InodeId id = 0;
+    // From the root, with a trailing slash.
+    std::string path;
+  };
+  // A file with several links, of which some are not found yet.
+  struct LinkedFile {
+    std::string path;
+    std::set<Link> links;
+  };
+  using Entries = std::vector<DirectoryEntry>;
+  using Visitor = Task<Status> (ProjectScanner::*)(const Directory&, const Entries&);
+
+  Task<Status> assign_project(InodeId project);
+  // Repeats walk_tree while it leaves a LinkedFile, which a concurrent link or rename can cause.
+  Task<Status> walk_until_links_are_complete(Visitor visit);
+  Task<Status> walk_tree(Visitor visit);
+  // Both add the subdirectories to `directories_`.
+  Task<Status> check_entries(const Directory& directory, const Entries& entries);
+  Task<Status> assign_entries(const Directory& directory, const Entries& entries);
+  // Returns true once `link_count` links of the file are found.
+  bool add_link(const Directory& directory, const DirectoryEntry& entry, uint32_t link_count);
+  // Assigns the file `id` if its LinkedFile has exactly its links.
+  Task<Status> assign_linked_file(InodeId id);
+  Task<Status> finish_directory(InodeId id);
+  // Fails with EBUSY if another scan has given `directory` a different project.
+  Status check_directory(const LockedInode& directory) const;
+
+  NodeContext context_;
+  MetadataReader& metadata_;
+  InodeOwner& owner_;
+  const InodeId root_;
+  uint64_t& visited_count_;
+  // `root_`, or 0 for a removal.
+  InodeId project_ = 0;
+  // Each follows its parent.
+  std::deque<Directory> directories_;
+  std::map<InodeId, LinkedFile> linked_files_;
+};
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,181 @@
+#include "manager/quota/catalog.h"
+
+#include "base/key_encoding.h"
+#include "cluster/damage_reporting.h"
+
+namespace gyrefs::manager {
+namespace {
+
+// The first byte of each key, which an AccountKind and an id follow. Other first bytes are for later uses.
+constexpr char kLimitsPrefix = 'L';
+constexpr char kUsagePrefix = 'U';
+constexpr size_t kAccountKeySize = 2 + sizeof(uint64_t);
+
+std::string make_account_key(char prefix, Account account) {
+  return std::string{prefix, static_cast<char>(account.kind)} + encode_key_number(account.id);
+}
+
+// Returns false if `entry` is malformed.
+bool add_catalog_entry(const storage::ObjectEntry& entry, CatalogContents& contents) {
+  if (!entry.key.starts_with(kLimitsPrefix) && !entry.key.starts_with(kUsagePrefix)) return true;
+  if (entry.key.size() != kAccountKeySize ||
+      static_cast<uint8_t>(entry.key[1]) >= storage::kAccountKindNames.size())
+    return false;
+  const Account account{static_cast<fs::AccountKind>(entry.key[1]), decode_key_number(entry.key, 2)};
+  if (entry.key.front() == kUsagePrefix) {
+    proto::AccountUsage usage;
+    if (!usage.ParseFromString(entry.value)) return false;
+    contents.base_usage.add(account, storage::parse_usage(usage));
+    return true;
+  }
+  proto::QuotaLimits limits;
+  if (!limits.ParseFromString(entry.value)) return false;
+  contents.limits[account] = std::move(limits);
+  return true;
+}
+
+std::map<std::string, std::string> serialize_entries(const CatalogContents& contents) {
+  std::map<std::string, std::string> entries;
+  for (const auto& [account, limits] : contents.limits)
+    entries[make_account_key(kLimitsPrefix, account)] = limits.SerializeAsString();
+  for (const auto& [account, usage] : contents.base_usage.get_entries()) {
+    proto::AccountUsage message;
+    serialize_usage(Account(), usage, message);
+    entries[make_account_key(kUsagePrefix, account)] = message.SerializeAsString();
+  }
+  return entries;
+}
+
+bool has_any_limit(const proto::QuotaLimits& limits) {
+  return (limits.bytes().hard() | limits.bytes().soft() | limits.inodes().hard() | limits.inodes().soft()) !=
+         0;
+}
+
+}  // namespace
+
+CatalogContents CatalogContents::parse(const std::string& header,
+                                       const std::vector<storage::ObjectEntry>& entries) {
+  CatalogContents contents;
+  proto::CatalogHeader message;
+  if (message.ParseFromString(header)) {
+    contents.retired_members.insert(message.retired_members().begin(), message.retired_members().end());
+  } else {
+    contents.malformed_keys.emplace_back();
+  }
+  for (const storage::ObjectEntry& entry : entries) {
+    if (!add_catalog_entry(entry, contents)) contents.malformed_keys.push_back(entry.key);
+  }
+  return contents;
+}
+
+Task<> Catalog::open() {
+  const Mutex::Permit permit = co_await mutex_.acquire();
+  // This fails only for an object that is open already.
+  object_ = (co_await objects_.open(kCatalogObject)).value();
+  {
+    const Mutex::Permit lock = co_await object_->lock();
+    Result<std::vector<storage::ObjectEntry>> entries = co_await read_entries();
+    while (!entries.ok()) {
+      co_await object_->drop_unreadable_pages();
+      entries = co_await read_entries();
+    }
+    contents_ = CatalogContents::parse(object_->get_header(), *entries);
+  }
+  retirement_finished_.notify_all();
+  if (object_->get_lost_keys().empty() && contents_.malformed_keys.empty()) co_return;
+  co_await report_damage();
+  co_await commit(contents_);
+}
+
+Task<Result<std::vector<storage::ObjectEntry>>> Catalog::read_entries() {
+  return object_->scan({}, std::string(storage::Object::kMaxKeySize + 1, '\xff'), UINT32_MAX);
+}
+
+Task<> Catalog::report_damage() {
+  context_.logger.error("the catalog has lost entries; run gyrefs fsck --repair, and check the quota limits");
+  const cluster::DamageReport damage{.damaged_objects = {kCatalogObject}};
+  co_await cluster::update_damage_report(context_.runtime, context_.membership, damage);
+}
+
+Task<> Catalog::retire_members(std::map<Incarnation, std::optional<UsageTable>> totals) {
+  const Mutex::Permit permit = co_await mutex_.acquire();
+  CatalogContents contents = contents_;
+  std::erase_if(contents.retired_members,
+                [&](Incarnation member) { return !context_.membership.get_view().members.contains(member); });
+  bool has_changes = false;
+  for (const auto& [member, member_totals] : totals) {
+    contents.retired_members.insert(member);
+    // Even totals of 0 need the mark, because a successor may read a part of a log whose deletion is in
+    // doubt.
+    has_changes |= member_totals.has_value();
+    if (member_totals) contents.base_usage.add(*member_totals);
+  }
+  if (has_changes) {
+    co_await commit(std::move(contents));
+  } else {
+    contents_ = std::move(contents);
+  }
+  retirement_finished_.notify_all();
+}
+
+bool Catalog::is_retired(Incarnation member) const {
+  return contents_.retired_members.contains(member) ||
+         !context_.membership.get_view().members.contains(member);
+}
+
+Task<> Catalog::wait_for_retirement(Incarnation member) {
+  while (!is_retired(member)) co_await retirement_finished_.wait();
+  // Its commit may still be in progress.
+  co_await mutex_.acquire();
+}
+
+Task<> Catalog::store_limits(LimitTable changes) {
+  const Mutex::Permit permit = co_await mutex_.acquire();
+  CatalogContents contents = contents_;
+  for (auto& [account, limits] : changes) {
+    contents.limits.erase(account);
+    if (has_any_limit(limits)) contents.limits[account] = std::move(limits);
+  }
+  co_await commit(std::move(contents));
+}
+
+Task<> Catalog::rewrite() {
+  const Mutex::Permit permit = co_await mutex_.acquire();
+  co_await commit(contents_, /*rewrites_all=*/true);
+}
+
+Task<> Catalog::commit(CatalogContents contents, bool rewrites_all) {
+  proto::CatalogHeader header;
+  if (GYREFS_GUARD(usage_retirement_mark))
+    header.mutable_retired_members()->Add(contents.retired_members.begin(), contents.retired_members.end());
+  const std::map<std::string, std::string> entries = serialize_entries(contents);
+  const std::map<std::string, std::string> old_entries = serialize_entries(contents_);
+  co_await objects_.wait_for_space();
+  Mutex::Permit lock = co_await object_->lock();
+  // The entries of an unreadable page are in memory, so a second attempt restores them.
+  for (;; rewrites_all = true) {
+    storage::Transaction transaction;
+    transaction.set_header(*object_, header.SerializeAsString());
+    for (const std::string& key : contents.malformed_keys) transaction.erase(*object_, key);
+    for (const auto& [key, value] : old_entries) {
+      if (!entries.contains(key)) transaction.erase(*object_, key);
+    }
+    for (const auto& [key, value] : entries) {
+      const auto old_entry = old_entries.find(key);
+      if (rewrites_all || old_entry == old_entries.end() || old_entry->second != value)
+        transaction.put(*object_, key, value);
+    }
+    if (!object_->get_lost_keys().empty()) transaction.clear_lost_keys(*object_);
+    const Status status = co_await objects_.apply(std::move(transaction));
+    if (status.ok()) break;
+    GYREFS_CHECK(has_error(status, EIO));
+    co_await object_->drop_unreadable_pages();
+  }
+  lock.reset();
+  contents.malformed_keys.clear();
+  contents_ = std::move(contents);
+  co_await objects_.checkpoint_all();
+  context_.count_event("catalog_commit_count");
+}
+
+}  // namespace gyrefs::manager
