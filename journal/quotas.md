@@ -43,6 +43,8 @@ And `chgrp` let any user exceed a group's limit; it now takes credit.
 The first version did not enforce the first limit for some milliseconds, which 4 of 30 simulation seeds and 7 unit tests showed. The commit of `has_quotas` returns before the leader's own member has
 that view, so the poll made the nodes wait for an older epoch.
 
+Seed 9516 of `--quotas --delays` reported EIO on a node that was not expelled, although it had been. The expulsion had cancelled the call before its start, so the check compared two unset incarnations.
+
 The larger records changed the timing of `OverwritesUseTheCapacityOfAPartitionedBlockServer`, an expected failure that named the message of its ENOSPC. Of the seeds 1 to 8, six run out of data sectors after
 31% of the file, and two out of metadata space after 76% and 89%. The test now expects ENOSPC from either.
 

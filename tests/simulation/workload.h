@@ -39,7 +39,9 @@ struct Client {
           return operation(file_system);
         },
         deadline);
-    if (has_error(result, EIO) && incarnation == current_incarnation && runtime.get_time() < deadline) {
+    // An expulsion can cancel `operation` before its start, which leaves both incarnations unset.
+    const bool is_same_incarnation = incarnation == current_incarnation && incarnation != kNoIncarnation;
+    if (has_error(result, EIO) && is_same_incarnation && runtime.get_time() < deadline) {
       report_violation("a node that was not expelled got " + get_status(result).ToString());
     }
     if (!has_error(result, EIO) && on_call_result) on_call_result();
