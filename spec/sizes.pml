@@ -4,7 +4,7 @@
  * src/fs. See README.md.
  *
  * Guards: -DNO_TIME_ANNOUNCEMENT, -DNO_CROSSING_GRANT, -DNO_CROSSING_RECALL, -DNO_OWN_SIZE, -DNO_DURABLE_SIZE,
- * -DNO_PIN_FOR_REPORT.
+ * -DNO_PIN_FOR_REPORT, -DNO_UNIQUE_TIME, -DNO_PENDING_EXTENSION.
  */
 
 #define NODE_COUNT 2
@@ -198,6 +198,9 @@ proctype run_monitor() {
   /* The writes that the last read has seen. */
   byte read_end[NODE_COUNT];
   byte minimum_size;
+  /* All writes had returned before the last stat began. */
+  bool was_idle;
+  bool is_idle;
   do
   :: stat_count == STAT_COUNT -> break
   :: else ->
@@ -206,11 +209,34 @@ proctype run_monitor() {
       /* The time must change if a write has returned that the read after the last stat has missed. */
       expected_value = stat_time + (node[0].returned_end > read_end[0] || node[1].returned_end > read_end[1]);
       minimum_size = MAX(node[0].returned_end, node[1].returned_end);
-      pending_mask = delegated_mask;
-      granted_since_recall_mask = 0;
+      was_idle = is_idle;
+      is_idle = node[0].returned_end == FINAL_SIZE && node[1].returned_end == FINAL_SIZE - 1;
       read_end[0] = 0;
       read_end[1] = 0
     }
+    if
+    /* A write is in progress, so the stat asks no writer. */
+    :: atomic {
+#ifndef NO_PENDING_EXTENSION
+        size > announced_size;
+#endif
+        stat_size = sent_size;
+        change_time = MAX(change_time, reported_time) + 1;
+        assert(change_time >= expected_value && stat_size >= minimum_size);
+        assert(!was_idle || change_time == expected_value);
+        stat_time = change_time;
+#ifndef NO_UNIQUE_TIME
+        change_time++;
+#endif
+        expected_value = stat_size;
+        minimum_size = 0;
+        goto wait_for_announcement
+      }
+    :: atomic {
+        pending_mask = delegated_mask;
+        granted_since_recall_mask = 0
+      }
+    fi;
     do
     :: atomic {
         select_node(pending_mask);
@@ -234,6 +260,7 @@ proctype run_monitor() {
       RAISE(size, recalled_size);
       RAISE(reported_time, recalled_time);
       RAISE(change_time, reported_time);
+      assert(!was_idle || change_time == expected_value);
       stat_size = size;
       stat_time = change_time;
       assert(stat_time >= expected_value && stat_size >= minimum_size);
@@ -247,6 +274,7 @@ proctype run_monitor() {
       recalled_time = 0;
       recalled_size = 0
     }
+wait_for_announcement:
     atomic {
       announced_size >= stat_size && announced_time >= shown_time;
       check_kernel_sizes(expected_value)

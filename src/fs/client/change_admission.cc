@@ -39,7 +39,7 @@ Task<Status> ChangeAdmission::admit_write(InodeReference inode, CheckedMode chec
 
   // The call may fail before the periodic recall from all writers, and the report of the write may be lost.
   const SizeNotifier::RecallBlock recall_block(inode);
-  if (inode->publication.delegation == proto::DELEGATION_NONE && GYREFS_GUARD(urgent_write))
+  if (inode->publication.delegation != proto::DELEGATION_TIME_AND_SIZE && GYREFS_GUARD(urgent_write))
     CO_RETURN_IF_ERROR(co_await request_writer_recall(context_, *inode));
   if (context_.request_leases.is_call_late(deadline)) co_await notifier_.report_late_change(inode->id);
   co_await check_changes({&change, 1}, mode);

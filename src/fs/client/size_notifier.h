@@ -53,6 +53,7 @@ class SizeNotifier {
   Task<Result<proto::RelayNoticeReply>> relay_notice(const proto::RelayNoticeRequest& request,
                                                      rpc::CallContext&);
   Task<> forward_notice(Incarnation node, const proto::SizeNotice& notice, proto::RelayNoticeReply& relayed);
+  Task<> wait_for_admitted_changes(InodeReference inode);
   Task<Result<proto::SizeNoticeReply>> answer_notice(const proto::SizeNotice& notice, rpc::CallContext&);
 
   NodeContext context_;

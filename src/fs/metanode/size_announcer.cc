@@ -24,7 +24,8 @@ Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state
 }
 
 Task<> SizeAnnouncer::try_to_start_announcement(InodeId id, std::shared_ptr<SizeState> state) {
-  const TimePoint overlap_time = state->announcement_start_time + kOverlapInterval;
+  const Duration interval = kOverlapIntervalPerWatcher * static_cast<int64_t>(state->watchers.size());
+  const TimePoint overlap_time = state->announcement_start_time + std::min(interval, kMaxOverlapInterval);
   if (state->pending_announcement_count >= kMaxPendingCount) {
     co_await state->announcement_finished.wait();
   } else if (state->pending_announcement_count > 0 && context_.runtime.get_time() < overlap_time) {
@@ -41,7 +42,9 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
   proto::SizeNotice notice = state->make_notice(id, state->sent_version.generation);
   notice.set_size(state->size);
   state->shown_time.serialize(notice);
-  std::erase_if(state->watchers, [&](const auto& watcher) { return !context_.is_active(watcher.first); });
+  for (auto watcher = state->watchers.begin(); watcher != state->watchers.end();) {
+    if (const Incarnation node = watcher++->first; !context_.is_active(node)) state->remove_watcher(node);
+  }
   std::set<Incarnation> nodes;
   const bool has_new_size = state->announced < state->sent_version;
   if (has_new_size || state->sent_confirmation < std::min(state->announced, state->required_confirmation)) {

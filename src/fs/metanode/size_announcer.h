@@ -10,8 +10,10 @@ namespace gyrefs::fs {
 // earlier ones.
 class SizeAnnouncer {
  public:
-  // An announcement starts at once if none is in flight, and otherwise this long after the previous one.
-  static constexpr Duration kOverlapInterval = 20ms;
+  // An announcement starts at once if none is in flight, and otherwise an interval after the previous one.
+  // The interval grows with the cost of an announcement.
+  static constexpr Duration kOverlapIntervalPerWatcher = 250us;
+  static constexpr Duration kMaxOverlapInterval = 20ms;
   static constexpr uint32_t kMaxPendingCount = 8;
 
   SizeAnnouncer(const NodeContext& context, SizeNotifier& notifier)

@@ -15,7 +15,7 @@ class SizeResolver {
                SizeAnnouncer& announcer, ChangeAdmission& admission);
 
   // Returns the size at one moment during the call. Waits for no watcher, so the caller may hold a pin.
-  Task<Result<SizeVersion>> resolve_size(InodeId id, Incarnation caller);
+  Task<Result<SizeVersion>> resolve_size(InodeId id);
   // Returns the record at one moment during the call, once its size is announced. Its allocated bytes are an
   // estimate, but 0 only without data.
   Task<Result<proto::Inode>> resolve_record(InodeId id, Incarnation caller);
@@ -30,12 +30,17 @@ class SizeResolver {
   struct Query {
     bool needs_times = false;
     proto::Inode record;
+    // Every later query shows a later time than `record`.
+    bool has_unique_time = false;
     std::shared_ptr<SizeState> state;
   };
 
   Task<Result<LockedInode>> lock_for_report(const proto::ReportWritesRequest& request);
   Task<Result<Query>> run_query(InodeId id, bool needs_times);
   Task<Status> run_round(InodeId id, const Batcher<Query, InodeId>::Batch& queries);
+  std::optional<uint64_t> find_size_during_extension(const LockedInode& inode) const;
+  Task<Status> answer_during_extension(LockedInode& inode, uint64_t size,
+                                       const Batcher<Query, InodeId>::Batch& queries);
   Task<Result<proto::DirtyState>> recall_delegations(LockedInode& inode, bool needs_times);
   bool is_writer_recall_due(const SizeState& state) const;
   std::set<Incarnation> select_writers(const LockedInode& inode, bool needs_times) const;

@@ -266,6 +266,8 @@ TEST_F(UnreportedExtensionTest, ReadOfOneByteGivesTheKernelTheWholeSize) {
 }
 
 TEST_F(UnreportedExtensionTest, ReadOfThePrecedingHoleGivesTheKernelTheWholeSize) {
+  // Otherwise the metanode does not ask the writer, and the read ends at the old size.
+  simulator_.run_for(kWriterRecallInterval);
   EXPECT_EQ(get_total_size(watcher_.run([&](FileSystem& fs) { return fs.read(file_, 120, 1); }).value()), 1);
   EXPECT_EQ(get_kernel_size(), 200);
 }
@@ -792,6 +794,88 @@ TEST_F(ConfirmationTest, WriteReturnsAfterTheDeathOfTheMetanode) {
   metanode_.get_process().crash(CrashKind::kPowerLoss);
   unblock_announcement();
   EXPECT_GT(get_count("size_report_count"), report_count_);
+}
+
+// Both writers hold a time delegation, and watcher_ blocks the announcement of the third region.
+class PendingExtensionTest : public StreamingWriterTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(second_writer_.run([&](FileSystem& fs) { return fs.open(inode_); }));
+    StreamingWriterTest::SetUp();
+    before_ = get_attributes(watcher_);
+    watcher_.get_node().set_kernel_cache_listener(&delayed_kernel_);
+    write_ = start_write(first_writer_, 3 * kWriteSize);
+    wait_until([&] { return delayed_kernel_.announcement_count > 0; });
+  }
+  void TearDown() override {
+    finish_extension();
+    watcher_.get_node().set_kernel_cache_listener(nullptr);
+    StreamingWriterTest::TearDown();
+  }
+
+  void finish_extension() {
+    for (auto& [size, unblocked] : delayed_kernel_.unblocked) unblocked.set();
+    EXPECT_OK(wait_for_result(write_));
+  }
+  Attributes get_attributes_during_extension() {
+    const auto stat = start_stat(metanode_);
+    simulator_.run_for(100ms);
+    EXPECT_FALSE(stat->has_value());
+    finish_extension();
+    return wait_for_result(stat).value();
+  }
+
+  DelayedKernel delayed_kernel_{simulator_, watcher_.get_process()};
+  Attributes before_;
+  std::shared_ptr<std::optional<Status>> write_;
+};
+
+TEST_F(PendingExtensionTest, StatSendsNoNoticeAndWaitsForTheAnnouncementInFlight) {
+  const uint64_t notice_count = get_count("size_notice_count");
+  write_region(second_writer_, 1);
+  const Attributes during = get_attributes_during_extension();
+  EXPECT_EQ(get_count("size_notice_count"), notice_count);
+  EXPECT_EQ(during.size, 3 * kWriteSize);
+  EXPECT_GT(during.allocated_bytes, 0);
+  EXPECT_GT(during.modification_time, before_.modification_time);
+  const Attributes after = get_attributes(metanode_);
+  EXPECT_EQ(get_attributes(metanode_).modification_time, after.modification_time);
+}
+
+TEST_F(PendingExtensionTest, WriteFromASlowerClockChangesTheTimeAfterAFailover) {
+  const Attributes during = get_attributes_during_extension();
+  write_region(first_writer_, 0);
+  metanode_.get_process().crash(CrashKind::kPowerLoss);
+  EXPECT_GT(get_attributes(first_writer_).modification_time, during.modification_time);
+}
+
+TEST_F(StreamingWriterTest, SizeQueryAndNewWatcherRecallNoTimeDelegation) {
+  const uint64_t round_count = get_count("size_round_count");
+  ASSERT_OK(second_writer_.run([&](FileSystem& fs) { return fs.open(inode_); }));
+  EXPECT_EQ(watcher_.try_to_read(inode_, {2 * kWriteSize, 3 * kWriteSize}).value(), "");
+  EXPECT_EQ(get_count("size_round_count"), round_count);
+}
+
+TEST_F(StreamingWriterTest, StatDoesNotWaitForTheLogOfAWriteThatHasTimeLeft) {
+  partition_from_disks(first_writer_);
+  const auto write = start_write(first_writer_, 3 * kWriteSize);
+  simulator_.run_for(10ms);
+  const auto stat = start_stat(watcher_);
+  simulator_.run_for(100ms);
+  ASSERT_TRUE(stat->has_value());
+  EXPECT_EQ(stat->value().value().size, 2 * kWriteSize);
+  network_.heal_all();
+  EXPECT_OK(wait_for_result(write));
+}
+
+TEST_F(SizePublicationTest, ConcurrentStatsOfOneNodeShareTheirCalls) {
+  start_writers();
+  const Histogram& requests = metanode_.get_process().get_metrics().get_histogram("metanode_latency");
+  const uint64_t request_count = requests.get_count();
+  std::vector<std::shared_ptr<std::optional<Result<Attributes>>>> stats(20);
+  for (auto& stat : stats) stat = start_stat(watcher_);
+  for (const auto& stat : stats) EXPECT_EQ(wait_for_result(stat).value().size, kInitialSize);
+  EXPECT_THAT(requests.get_count() - request_count, testing::AnyOf(1, 2));
 }
 
 TEST_F(SizePublicationTest, NodeThatAnswersLateStopsRelaying) {
