@@ -91,6 +91,9 @@ struct Config {
   // The kernel splits a larger read or write into several requests. The default takes 16 MiB from any
   // buffers.
   uint64_t fuse_request_size = 32 * kMiB;
+  // The data that a mount copies from the threads that wait to extend a file, to store it ahead of their
+  // requests. 0 turns that off.
+  uint64_t write_prefetch_size = 256 * kMiB;
   // A write of at most this size goes into the recovery log, and not into an extent of its own.
   uint64_t logged_payload_limit = 16 * kKiB;
   // A block server makes a shard write of at most this size durable in its disk log, and writes it to the

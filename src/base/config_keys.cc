@@ -59,6 +59,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"scrub_interval"},
     {"metrics_port"},
     {"fuse_request_size"},
+    {"write_prefetch_size"},
     {"atomic_write_size"},
     {"logged_payload_limit"},
     {"logged_shard_limit"},

@@ -151,6 +151,15 @@ class FileWorkload final : public Workload {
     return error_number != EIO;
   }
 
+  static Task<Status> prepare_and_write(fs::FileSystem& fs, fs::FileHandle file, uint64_t offset,
+                                        Buffer expected_data, Buffer data) {
+    const auto is_obsolete = std::make_shared<Event>();
+    (co_await fs.prepare_write(file, offset, std::move(expected_data), is_obsolete)).IgnoreError();
+    const Status status = co_await fs.write(file, offset, std::move(data));
+    is_obsolete->set();
+    co_return status;
+  }
+
   Task<> write(Client& client, fs::FileHandle& file) {
     const Range range = pick_range(client);
     const Cells cells = make_cells(range.get_length());
@@ -160,7 +169,11 @@ class FileWorkload final : public Workload {
     co_await modify(
         history_, client, fmt::format("write [{}, {}) from {}", range.begin, range.end, cells[0]),
         [&](fs::FileSystem& fs) {
-          return fs.write(file, range.begin * cell_size_, encode_cells(cells, cell_size_));
+          const uint64_t offset = range.begin * cell_size_;
+          const Buffer data = encode_cells(cells, cell_size_);
+          if (id % 8 > 1) return fs.write(file, offset, data);
+          return prepare_and_write(fs, file, offset,
+                                   id % 8 == 0 ? data : Buffer::allocate_zeroed(data.size()), data);
         },
         [this, range, cells, end_id](FileState& state) {
           state.grow(range.end);

@@ -72,8 +72,10 @@ class CallerThread {
   // Waits until the thread, which a reply has woken, has blocked again, has ended or has used two clock
   // ticks. Returns true if it is in an uninterruptible sleep.
   Result<bool> wait_until_scheduled() const;
-  // Waits until the thread is blocked. This method and the next need the permission to trace the thread.
+  // Waits until the thread is blocked. This method and the next two need the permission to trace the thread.
   Result<SystemCall> get_system_call() const;
+  // Returns nullopt while the thread is running, and does not translate a 32-bit call.
+  Result<std::optional<SystemCall>> find_system_call() const;
   // Copies the concatenation of `sources` until `target` is full or an address is unreadable, and returns the
   // byte count.
   Result<size_t> read_memory(std::span<const iovec> sources, std::span<uint8_t> target) const;
@@ -101,8 +103,6 @@ class CallerThread {
   // Repeats `probe`, which returns Result<std::optional<Value>>, until it fails or has a value.
   template <typename Value, typename Probe>
   Result<Value> poll_thread(Probe probe) const;
-  // Returns nullopt while the thread is running.
-  Result<std::optional<SystemCall>> find_system_call() const;
   Result<std::string> read_system_call_file() const;
 
   const uint32_t thread_id_;

@@ -24,9 +24,11 @@ class BlockingThreadPool {
   static constexpr QueueId kSpliceBarrierQueue = QueueId{1} << 32;
   // Has no thread limit, because a notification can stay blocked until a later one has finished.
   static constexpr QueueId kNotificationQueue = kSpliceBarrierQueue + 1;
+  // Plus the id of the user. For inspections on which no request depends.
+  static constexpr QueueId kFirstPrefetchQueue = QueueId{2} << 32;
   // Plus the id of the user. Like kNotificationQueue, these queues have the event loop's priority, because
   // other nodes can wait for them.
-  static constexpr QueueId kFirstMountSearchQueue = QueueId{2} << 32;
+  static constexpr QueueId kFirstMountSearchQueue = QueueId{3} << 32;
 
   explicit BlockingThreadPool(const Environment& environment, size_t max_thread_count_per_queue = 8);
   ~BlockingThreadPool();

@@ -1,0 +1,178 @@
+#include "fuse/requests/write_prefetcher.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+
+namespace gyrefs::fuse {
+namespace {
+
+// The delay between two inspections of a thread grows with the time since its last write.
+constexpr Duration kMinInspectionDelay = 1ms;
+constexpr Duration kMaxInspectionDelay = 256ms;
+// Bounds an inspection or a copy, which the application can block.
+constexpr Duration kInspectionTimeout = 1s;
+// No thread waits for the inode lock this long after the last extension, so the prefetched writes are
+// dropped.
+constexpr Duration kIdleTimeout = 1s;
+
+BlockingThreadPool::QueueId get_prefetch_queue(uint32_t user_id) {
+  return BlockingThreadPool::kFirstPrefetchQueue + user_id;
+}
+
+}  // namespace
+
+Result<std::optional<QueuedWrite>> find_queued_write(const CallerThread& thread, InodeId inode) {
+  ASSIGN_OR_RETURN(const std::optional<SystemCall> call, thread.find_system_call());
+  const std::optional<Submission> submission =
+      call ? decode_system_call(translate_i386_call(thread, *call), Direction::kWrite) : std::nullopt;
+  if (!submission || !submission->descriptor || (submission->flags & RWF_APPEND) != 0) return std::nullopt;
+  QueuedWrite write{.offset = submission->offset};
+  ASSIGN_OR_RETURN(write.buffers, read_buffer_list(thread, *submission));
+  for (const iovec& buffer : write.buffers) write.size += buffer.iov_len;
+  if (write.size < WritePrefetcher::kMinWriteSize || write.size > WritePrefetcher::kMaxWriteSize)
+    return std::nullopt;
+  // Such a thread has the inode lock, and waits for the reply to its request.
+  if (absl::StrContains(thread.read_file("wchan").value_or(""), "request")) return std::nullopt;
+  ASSIGN_OR_RETURN(const uint64_t inode_number, thread.get_inode_number(*submission->descriptor));
+  if (inode_number != inode) return std::nullopt;
+  if (write.offset == Submission::kFilePosition) {
+    ASSIGN_OR_RETURN(const std::string text,
+                     thread.read_file(absl::StrCat("fdinfo/", *submission->descriptor)));
+    write.offset = find_labelled_number(text, "pos:").value_or(0);
+  }
+  return write;
+}
+
+void WritePrefetcher::add_writer(const Request& request, NodeId node_id, uint64_t file_number,
+                                 fs::FileHandle file) {
+  std::shared_ptr<FileState>& state = files_[node_id];
+  if (state == nullptr) state = std::make_shared<FileState>();
+  std::shared_ptr<Writer>& writer = state->writers[request.header.pid];
+  if (writer == nullptr) writer = std::make_shared<Writer>();
+  writer->thread_id = request.header.pid;
+  writer->user_id = request.header.uid;
+  writer->file_number = file_number;
+  writer->file = file;
+}
+
+void WritePrefetcher::forget_file(NodeId node_id, uint64_t file_number) {
+  const auto state = files_.find(node_id);
+  if (state == files_.end()) return;
+  std::erase_if(state->second->writers,
+                [&](const auto& entry) { return entry.second->file_number == file_number; });
+  if (state->second->writers.empty()) files_.erase(state);
+}
+
+Task<Status> WritePrefetcher::run_write(const Request& request, fs::FileHandle file, bool may_extend,
+                                        Task<Status> write) {
+  const auto input = request.get_argument<fuse_write_in>();
+  add_writer(request, request.header.nodeid, input.fh, file);
+  const std::shared_ptr<FileState> state = files_.at(request.header.nodeid);
+  const std::shared_ptr<Writer> writer = state->writers.at(request.header.pid);
+  writer->has_request = true;
+  writer->last_offset = input.offset;
+  if (may_extend) {
+    ++state->extension_count;
+    state->extension_started.notify_all();
+    if (state->writers.size() > 1 && environment_.config.write_prefetch_size > 0 &&
+        !std::exchange(state->has_search_task, true))
+      tasks_.spawn(search_writers(request.inode, state));
+  }
+  const absl::Cleanup end_write = [&] {
+    writer->has_request = false;
+    writer->prefetch.reset();
+    writer->last_write_time = environment_.runtime.get_time();
+    writer->inspection_time = writer->last_write_time + kMinInspectionDelay;
+    if (!may_extend) return;
+    --state->extension_count;
+    state->extension_end_time = writer->last_write_time;
+  };
+  co_return co_await write;
+}
+
+Task<> WritePrefetcher::search_writers(InodeId inode, std::shared_ptr<FileState> state) {
+  Runtime& runtime = environment_.runtime;
+  const TimePoint start_time = runtime.get_time();
+  while (state->extension_count > 0 ||
+         co_await state->extension_started.wait_until(state->extension_end_time + kIdleTimeout)) {
+    // A user can block only the inspections of its own threads.
+    std::map<uint32_t, std::vector<std::shared_ptr<Writer>>> due_writers;
+    TimePoint next_time = runtime.get_time() + kMaxInspectionDelay;
+    for (const auto& [thread_id, writer] : state->writers) {
+      if (writer->has_request || writer->prefetch != nullptr) continue;
+      if (writer->inspection_time <= runtime.get_time()) due_writers[writer->user_id].push_back(writer);
+      next_time = std::min(next_time, writer->inspection_time);
+    }
+    for (auto& [user_id, writers] : due_writers)
+      co_await inspect_writers(inode, std::move(writers), start_time);
+    std::erase_if(state->writers,
+                  [](const auto& entry) { return entry.second->inspection_time == TimePoint::max(); });
+    if (due_writers.empty()) co_await state->extension_started.wait_until(next_time);
+  }
+  for (const auto& [thread_id, writer] : state->writers) {
+    if (!writer->has_request) writer->prefetch.reset();
+  }
+  state->has_search_task = false;
+}
+
+// `writers` belong to one user. One that cannot be inspected gets the inspection_time TimePoint::max().
+Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers,
+                                        TimePoint search_start_time) {
+  using Findings = std::vector<Result<std::optional<QueuedWrite>>>;
+  Runtime& runtime = environment_.runtime;
+  std::ranges::sort(writers, {}, &Writer::last_write_time);
+  std::vector<uint32_t> thread_ids;
+  for (const auto& writer : writers) thread_ids.push_back(writer->thread_id);
+  const auto find_writes = [inode, thread_ids](const CallerThread& observer) -> Result<Findings> {
+    Findings findings;
+    for (const uint32_t thread_id : thread_ids)
+      findings.push_back(
+          find_queued_write(observer.get_other_thread(thread_id, IdNamespace::kDaemon), inode));
+    return findings;
+  };
+  const TimePoint start_time = runtime.get_time();
+  const Findings findings = (co_await calls_.inspect_thread(get_prefetch_queue(writers[0]->user_id), 0,
+                                                            start_time + kInspectionTimeout, find_writes))
+                                .value_or(Findings(writers.size(), std::nullopt));
+  for (size_t index = 0; index < writers.size(); ++index) {
+    Writer& writer = *writers[index];
+    if (writer.has_request || writer.last_write_time >= start_time) continue;
+    const Duration idle_duration = start_time - std::max(search_start_time, writer.last_write_time);
+    const Duration delay = std::clamp(idle_duration / 4, kMinInspectionDelay, kMaxInspectionDelay);
+    writer.inspection_time = findings[index].ok() ? runtime.get_time() + delay : TimePoint::max();
+    const std::optional<QueuedWrite> write = findings[index].value_or(std::nullopt);
+    // The thread stays in its last call until that has sent all its requests, and has got their replies.
+    if (!write || write->offset == writer.last_offset ||
+        write->size > environment_.config.write_prefetch_size)
+      continue;
+    writer.prefetch = std::make_unique<TaskGroup>(&tasks_);
+    writer.prefetch->spawn(prefetch_write(writer, *write));
+  }
+}
+
+Task<> WritePrefetcher::prefetch_write(Writer& writer, QueuedWrite write) {
+  Runtime& runtime = environment_.runtime;
+  const Semaphore::Permit memory = co_await memory_.acquire(write.size);
+  Semaphore::Permit transfer = co_await transfers_.acquire(write.size);
+  if (writer.has_request) co_return;
+  const auto copy_data = [write](const CallerThread& thread) -> Result<Buffer> {
+    const Buffer data = Buffer::allocate(write.size);
+    ASSIGN_OR_RETURN(const size_t size, thread.read_memory(write.buffers, {data.data(), data.size()}));
+    return size == write.size ? Result<Buffer>(data) : make_error(EFAULT);
+  };
+  const Result<Buffer> data =
+      co_await calls_.inspect_thread(get_prefetch_queue(writer.user_id), writer.thread_id,
+                                     runtime.get_time() + kInspectionTimeout, copy_data);
+  if (!data.ok() || writer.has_request) co_return;
+
+  const auto is_obsolete = std::make_shared<Event>();
+  const absl::Cleanup release_payload = [&] { is_obsolete->set(); };
+  const TimePoint deadline = runtime.get_time() + environment_.config.operation_timeout;
+  const Status status = co_await node_.call(deadline, &fs::FileSystem::prepare_write, writer.file,
+                                            write.offset, *data, is_obsolete);
+  transfer.reset();
+  if (status.ok()) co_await runtime.sleep_until(deadline);
+}
+
+}  // namespace gyrefs::fuse

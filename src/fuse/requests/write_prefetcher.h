@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+
+#include "fs/node.h"
+#include "fuse/caller/call_tracker.h"
+
+namespace gyrefs::fuse {
+
+// The arguments of a write whose thread is blocked, and has not sent its request yet.
+struct QueuedWrite {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  std::vector<iovec> buffers;
+};
+
+// Returns the positional write to `inode` in which `thread` is blocked, if any. Blocks like CallerThread.
+Result<std::optional<QueuedWrite>> find_queued_write(const CallerThread& thread, InodeId inode);
+
+// The kernel sends the extending writes of a file one at a time, so the ranks of a mount would have only one
+// payload in flight. This class finds the threads that wait for the kernel's inode lock, copies their data,
+// and passes it to FileSystem::prepare_write. Only a WRITE with the same bytes uses the result, so a wrong
+// guess costs only time. See docs/internals/calls.md.
+class WritePrefetcher {
+ public:
+  // A smaller payload takes less time than its inspection and copy, and a larger one fills a link by itself.
+  static constexpr uint64_t kMinWriteSize = 128 * kKiB;
+  static constexpr uint64_t kMaxWriteSize = 64 * kMiB;
+
+  WritePrefetcher(const Environment& environment, fs::Node& node, CallTracker& calls)
+      : environment_(environment), node_(node), calls_(calls), tasks_(environment.tasks) {}
+
+  // The thread of `request` may write to the open file `file_number` of the kernel's inode `node_id`.
+  void add_writer(const Request& request, NodeId node_id, uint64_t file_number, fs::FileHandle file);
+  // For the RELEASE of the file `file_number`.
+  void forget_file(NodeId node_id, uint64_t file_number);
+  // Runs `write`, which commits the call of the WRITE `request`. With `may_extend`, its thread may hold the
+  // inode lock exclusively, and the writes of the other threads are prefetched meanwhile.
+  Task<Status> run_write(const Request& request, fs::FileHandle file, bool may_extend, Task<Status> write);
+
+ private:
+  struct Writer {
+    uint32_t thread_id = 0;
+    uint32_t user_id = 0;
+    uint64_t file_number = 0;
+    fs::FileHandle file;
+    bool has_request = false;
+    // The offset and the end time of its last write. Ranks tend to queue in the order of those times.
+    std::optional<uint64_t> last_offset;
+    TimePoint last_write_time = TimePoint::min();
+    TimePoint inspection_time = TimePoint::min();
+    // Runs prefetch_write, until the end of the thread's next write.
+    std::unique_ptr<TaskGroup> prefetch;
+  };
+  struct FileState {
+    // By thread id.
+    std::map<uint32_t, std::shared_ptr<Writer>> writers;
+    size_t extension_count = 0;
+    TimePoint extension_end_time = TimePoint::min();
+    Condition extension_started;
+    bool has_search_task = false;
+  };
+
+  Task<> search_writers(InodeId inode, std::shared_ptr<FileState> state);
+  Task<> inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers,
+                         TimePoint search_start_time);
+  Task<> prefetch_write(Writer& writer, QueuedWrite write);
+
+  Environment environment_;
+  fs::Node& node_;
+  CallTracker& calls_;
+  // Both count bytes: those that the daemon holds, and those that it is copying or storing.
+  Semaphore memory_{environment_.config.write_prefetch_size};
+  Semaphore transfers_{32 * kMiB};
+  std::map<NodeId, std::shared_ptr<FileState>> files_;
+  TaskGroup tasks_;
+};
+
+}  // namespace gyrefs::fuse
