@@ -108,6 +108,7 @@ void ThreadState::begin_request(Request& request, TimePoint now) {
   request.follows_capability_check = capability_check == request.header.nodeid;
   capability_check = request.is_capability_check() ? request.header.nodeid : 0;
   retry.begin_request(request.header.opcode, now);
+  follows_lookup = adjacent_lookup_count > 0;
   if (!request.has_opcode(FUSE_LOOKUP)) adjacent_lookup_count = 0;
 }
 

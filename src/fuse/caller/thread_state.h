@@ -86,6 +86,8 @@ struct ThreadState {
   CompletedLookup previous_lookup;
   // How many of these two have been followed by lookups only.
   int adjacent_lookup_count = 0;
+  // The previous request was last_lookup.
+  bool follows_lookup = false;
   // These two were the lookups of one rename.
   bool was_rename_target = false;
   // From NodeTable::advance_sequence, at the last GETATTR.
