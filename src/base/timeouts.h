@@ -58,6 +58,10 @@ constexpr Duration kDiskStatePollInterval = 500ms;
 constexpr Duration kUnreadableDiskTimeout = 60s;
 // A disk that is out of service for less than this is probably restarting with its data.
 constexpr Duration kDiskRebuildDelay = 60s;
+// The time of a reboot. After a clean stop of a block server, its outage counts only from then on.
+constexpr Duration kPlannedOutageDuration = 15min;
+// A block server that stops tries this long to tell the leader.
+constexpr Duration kStopAnnouncementTimeout = 2s;
 // A shorter time in service between two failures counts toward kDiskRebuildDelay.
 constexpr Duration kStableDiskUptime = 30s;
 // The leader raises the write counter of a disk, and commits the reported ones, at most this often.

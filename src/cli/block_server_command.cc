@@ -6,7 +6,9 @@
 #include "cli/process_context.h"
 #include "cli/readiness.h"
 #include "cluster/block_server_role.h"
+#include "cluster/stop_announcement.h"
 #include "runtime/linux/linux_disk.h"
+#include "runtime/linux/memory_lock.h"
 #include "runtime/linux/thread_priority.h"
 #include "space/format_1_usage.h"
 #include "space/mover/copy_service.h"
@@ -25,6 +27,7 @@ Status serve_disk(const BlockServerOptions& options) {
   const BlockServerConfig& server_config = config.block_servers[disk_id];
   ProcessContext context(config, options.name);
   raise_thread_priority();
+  lock_program_pages();
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto disk,
                    open_disk(context.get_runtime(), server_config.disk_path, config.use_direct_io));
@@ -38,6 +41,7 @@ Status serve_disk(const BlockServerOptions& options) {
   };
   Status status = context.run_until_terminated(cluster::run_block_server(
       environment, *server, *disk, disk_id, space::read_format_1_usage, announce_service));
+  if (status.ok()) context.get_runtime().run(cluster::announce_disk_stop(environment, disk_id));
   context.cancel_tasks();
   if (has_error(status, ClusterError::kDiskRemoved)) {
     environment.logger.warn("{}", std::string(status.message()));

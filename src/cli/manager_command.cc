@@ -6,6 +6,7 @@
 #include "cli/readiness.h"
 #include "cluster/settings_check.h"
 #include "manager/manager_role.h"
+#include "runtime/linux/memory_lock.h"
 #include "runtime/linux/thread_priority.h"
 
 namespace gyrefs::cli {
@@ -26,6 +27,7 @@ Status serve_manager(const ManagerOptions& options) {
   ASSIGN_OR_RETURN(const size_t index, find_manager(config, options.name));
   ProcessContext context(config, options.name);
   raise_thread_priority();
+  lock_program_pages();
   const Environment& environment = context.get_environment();
   ASSIGN_OR_RETURN(const auto server, create_server(environment, config.managers[index].address));
   RETURN_IF_ERROR(start_metrics_endpoint(context, server->get_address().host, "manager"));

@@ -17,6 +17,7 @@
 #include "fuse/channel/kernel_agent.h"
 #include "fuse/channel/mount_point.h"
 #include "fuse/mount.h"
+#include "runtime/linux/memory_lock.h"
 #include "runtime/linux/thread_priority.h"
 
 namespace gyrefs::cli {
@@ -109,7 +110,10 @@ class MountStartup {
   Result<fuse::Connection> take_connection() {
     tasks_.cancel();
     if (connection_) return *std::move(connection_);
-    return fuse::Connection::create(context_.get_environment(), options_.mount_point);
+    // The event loop renews the lease meanwhile.
+    return context_.get_runtime().run(run_on_worker(context_.get_runtime(), [this] {
+      return fuse::Connection::create(context_.get_environment(), options_.mount_point);
+    }));
   }
 
  private:
@@ -140,8 +144,9 @@ Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startu
                                                                diagnose_slow_join(environment, options))));
   if (context.get_termination_event().is_set()) return {};
   ASSIGN_OR_RETURN(fuse::Connection connection, startup.take_connection());
-  ASSIGN_OR_RETURN(const auto mount, fuse::Mount::create(environment, node, std::move(connection),
-                                                         std::filesystem::absolute(options.config_path)));
+  ASSIGN_OR_RETURN(const auto mount, context.get_runtime().run(fuse::Mount::create(
+                                         environment, node, std::move(connection),
+                                         std::filesystem::absolute(options.config_path))));
   environment.logger.info("Mounted at {}", options.mount_point);
   finish_startup(options);
   context.run_until_terminated(mount->wait_until_unmounted());
@@ -169,6 +174,7 @@ Status run_node(const MountOptions& options) {
     RETURN_IF_ERROR(select_listen_address(options, config).status());
   ProcessContext context(config, options.name);
   raise_thread_priority();
+  lock_program_pages();
   const Environment& environment = context.get_environment();
   RETURN_IF_ERROR(fuse::reserve_mount_point(options.mount_point, environment.logger));
   MountStartup startup(context, options);

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kMaxDelayExponent = 3;
 // A node that has been a member for this many lease periods starts without a history.
 constexpr int kStableLeaseCount = 6;
+constexpr size_t kAddressProbeCount = 3;
 
 }  // namespace
 
@@ -45,6 +46,30 @@ Task<Incarnation> AdmissionControl::find_unresponsive_predecessor(NodeKey key) {
   co_return newest;
 }
 
+Task<bool> AdmissionControl::is_address_unreachable(Address address) {
+  std::vector<Incarnation> nodes;
+  for (const auto& [incarnation, lease] : leases_.get_members()) {
+    if (lease.role == MemberRole::kNode && leases_.is_renewing(incarnation)) nodes.push_back(incarnation);
+  }
+  proto::ProbeAddressRequest request;
+  request.set_host(address.host);
+  request.set_port(address.port);
+  std::vector<Task<Result<proto::ProbeAddressReply>>> probes;
+  for (const Incarnation node : sample_members(environment_.runtime, nodes, kAddressProbeCount)) {
+    probes.push_back(rpc_.call<proto::ProbeAddressReply>(rpc::Peer{view_.members.at(node).address}, request,
+                                                         {.timeout = 2 * timing_.probe_timeout}));
+  }
+  const auto replies = co_await collect_all(environment_.runtime, std::move(probes));
+  const size_t success_count =
+      std::ranges::count_if(replies, [](const auto& reply) { return reply.ok() && reply->is_reachable(); });
+  co_return 2 * success_count < replies.size();
+}
+
+bool AdmissionControl::is_partitioned(const Member& member) const {
+  const auto history = histories_.find({member.name, member.address.host});
+  return history != histories_.end() && history->second.is_partitioned;
+}
+
 Duration AdmissionControl::get_rejoin_delay(uint32_t failure_count) const {
   if (failure_count < 2) return 0s;
   return timing_.node.duration * (1 << std::min(failure_count - 2, kMaxDelayExponent));
@@ -63,6 +88,12 @@ void AdmissionControl::erase_expired_histories() {
 Task<Duration> AdmissionControl::get_admission_delay(Member member) {
   if (member.role != MemberRole::kNode || !GYREFS_GUARD(admission_delay)) co_return 0s;
   const NodeKey key{member.name, member.address.host};
+  if (is_partitioned(member) && GYREFS_GUARD(partition_admission)) {
+    const bool is_unreachable = co_await is_address_unreachable(member.address);
+    histories_[key].is_partitioned = is_unreachable;
+    extend_history(histories_[key], 0s);
+    if (is_unreachable) co_return timing_.probe_timeout;
+  }
   const Incarnation unresponsive = co_await find_unresponsive_predecessor(key);
   erase_expired_histories();
   if (unresponsive == kNoIncarnation && !histories_.contains(key)) co_return 0s;
@@ -97,6 +128,7 @@ void AdmissionControl::record_expulsions(const ClusterView& next_view) {
     const Member& member = view_.members.at(incarnation);
     History& history = histories_[{member.name, member.address.host}];
     history.last_failed = std::max(history.last_failed, incarnation);
+    history.is_partitioned = lease.expulsion_reason.ends_with(kPartitionReasonSuffix);
     history.expulsion_time = environment_.runtime.get_time();
     // The next incarnation stays a member during the detection of its own stall.
     const Duration detection_time =

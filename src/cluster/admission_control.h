@@ -16,6 +16,9 @@ class AdmissionControl {
 
   // Returns 0 if `member` may join now, and otherwise the time after which it should ask again.
   Task<Duration> get_admission_delay(Member member);
+  // True if the node was expelled with the smaller side of a partition, and its links have not worked since.
+  // It would stall the larger side again, so get_admission_delay does not return 0 for it.
+  bool is_partitioned(const Member& member) const;
   // Notes the forced expulsions in `next_view`, before the view and the leases adopt it.
   void record_expulsions(const ClusterView& next_view);
   // True if the node's own failures explain a silence of the active member `incarnation`: a successor has
@@ -32,6 +35,7 @@ class AdmissionControl {
     // The failures of earlier incarnations are in failure_count.
     Incarnation first_uncounted = kNoIncarnation + 1;
     Incarnation last_failed = kNoIncarnation;
+    bool is_partitioned = false;
     TimePoint expulsion_time = TimePoint::min();
     TimePoint admission_time = TimePoint::min();
     // The history is forgotten at this time.
@@ -40,6 +44,8 @@ class AdmissionControl {
 
   // Returns the newest active incarnation of the node that does not answer a probe, or kNoIncarnation.
   Task<Incarnation> find_unresponsive_predecessor(NodeKey key);
+  // True if fewer than half of a random sample of nodes reach `address`.
+  Task<bool> is_address_unreachable(Address address);
   // Returns the time from the last expulsion to the next admission.
   Duration get_rejoin_delay(uint32_t failure_count) const;
   void extend_history(History& history, Duration delay) const;

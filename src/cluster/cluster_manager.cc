@@ -38,6 +38,7 @@ class ClusterManager::Implementation {
     service_.add_method(this, &Implementation::handle_stamp_report);
     service_.add_method(this, &Implementation::handle_waiting_node_fetch);
     add_method<proto::ReportWaitingNodesRequest, proto::ReportWaitingNodesReply>();
+    add_method<proto::AnnounceDiskStopRequest, proto::AnnounceDiskStopReply>();
     add_method<proto::FetchClusterViewRequest, proto::FetchClusterViewReply>();
     add_method<proto::ExpelMemberRequest, proto::ExpelMemberReply>();
     add_method<proto::ReleaseLeaseRequest, proto::ReleaseLeaseReply>();

@@ -72,6 +72,8 @@ struct DiskState {
   uint64_t write_counter = 0;
   // While it is unchanged, the disk has every write that it acknowledged before it reached write_counter.
   uint64_t content_id = 0;
+  // Its block server has stopped cleanly within kPlannedOutageDuration, and has not started again.
+  bool is_outage_planned = false;
 
   // The block server holds a lease, and its disk is in service.
   bool is_up() const { return health <= DiskHealth::kSlow; }

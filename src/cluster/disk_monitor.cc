@@ -27,6 +27,7 @@ DiskMonitor::DiskMonitor(const Environment& environment, const std::vector<DiskS
     if (record.is_slow) record.slow_time = kDiskHealthDelay;
     if (state.health == DiskHealth::kHung) record.remaining_hang_time = kDiskHealthDelay;
     if (state.is_long_outage) record.downtime = timing_.long_disk_outage;
+    if (state.is_outage_planned) record.remaining_planned_time = kPlannedOutageDuration;
     if (state.needs_rebuild) record.outage_time = kDiskRebuildDelay;
     if (state.needs_rebuild && state.is_up()) record.short_uptime_count = kCrashLoopUptimeCount;
   }
@@ -59,6 +60,12 @@ void DiskMonitor::record_report(DiskId disk, const DiskReport& report, bool is_l
   }
 }
 
+void DiskMonitor::record_planned_stop(DiskId disk) {
+  if (!states_.at(disk).is_up()) return;
+  records_[disk].remaining_planned_time = kPlannedOutageDuration;
+  update_outage(disk, {});
+}
+
 void DiskMonitor::record_boot(DiskId disk) {
   Record& record = records_[disk];
   DiskState& state = states_[disk];
@@ -72,6 +79,7 @@ void DiskMonitor::record_boot(DiskId disk) {
     state.content_id = environment_.runtime.get_random_number() | 1;
   state.boot_id = record.report.boot_id;
   state.write_counter = record.report.write_counter;
+  record.remaining_planned_time = {};
   end_uptime(record);
 }
 
@@ -111,13 +119,15 @@ void DiskMonitor::publish_write_counters(Duration elapsed, size_t member_count) 
 void DiskMonitor::update_outage(DiskId disk, Duration elapsed) {
   Record& record = records_[disk];
   DiskState& state = states_[disk];
+  record.remaining_planned_time -= std::min(elapsed, record.remaining_planned_time);
+  state.is_outage_planned = record.remaining_planned_time > 0s;
   if (state.is_up()) {
     record.downtime = {};
     record.uptime += elapsed;
   } else {
     end_uptime(record);
     record.downtime += elapsed;
-    record.outage_time += elapsed;
+    if (!state.is_outage_planned) record.outage_time += elapsed;
   }
   record.outage_time = std::min<Duration>(record.outage_time, kDiskRebuildDelay);
   if (record.uptime >= kStableDiskUptime) {
@@ -162,6 +172,11 @@ void DiskMonitor::update_view(ClusterView& view) const {
       environment_.count_event(fmt::format("probe_disk_{}", health_name));
       environment_.logger.info("block server {} is {}", name,
                                state.health == DiskHealth::kHealthy ? "up" : health_name);
+    }
+    if (state.is_outage_planned && !previous.is_outage_planned) {
+      environment_.logger.info(
+          "block server {} has stopped; its data is rebuilt unless it returns within {} minutes", name,
+          kPlannedOutageDuration / 1min);
     }
     if (state.needs_rebuild && !previous.needs_rebuild &&
         view.disk_table.entries[disk].phase != DiskPhase::kRemoved) {

@@ -23,6 +23,8 @@ class DiskMonitor {
   // Added disks are down.
   void set_disk_count(size_t disk_count);
   void record_report(DiskId disk, const DiskReport& report, bool is_lease_granted);
+  // Has no effect on a disk that is out of service, whose stop is no reboot.
+  void record_planned_stop(DiskId disk);
   // `elapsed` excludes the time in which the leader did not run.
   void advance_time(Duration elapsed, size_t member_count);
 
@@ -50,6 +52,7 @@ class DiskMonitor {
     Duration downtime{};
     // The recent time out of service, which includes the short uptimes between failures.
     Duration outage_time{};
+    Duration remaining_planned_time{};
     uint32_t short_uptime_count = 0;
   };
 

@@ -43,6 +43,7 @@ class LeaderTerm final : private ViewPolicy {
   Task<Result<proto::JoinClusterReply>> handle(const proto::JoinClusterRequest& request);
   Task<Result<proto::RenewMemberLeaseReply>> handle(const proto::RenewMemberLeaseRequest& request);
   Task<Result<proto::RenewDiskLeaseReply>> handle(const proto::RenewDiskLeaseRequest& request);
+  Task<Result<proto::AnnounceDiskStopReply>> handle(const proto::AnnounceDiskStopRequest& request);
   Task<Result<proto::FetchClusterViewReply>> handle(const proto::FetchClusterViewRequest& request);
   Task<Result<proto::ExpelMemberReply>> handle(const proto::ExpelMemberRequest& request);
   Task<Result<proto::ReleaseLeaseReply>> handle(const proto::ReleaseLeaseRequest& request);

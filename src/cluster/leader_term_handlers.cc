@@ -20,6 +20,7 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
   proto::JoinClusterReply reply;
   if (find_joined_member(view_, member.join_id) == kNoIncarnation) {
     reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
+    reply.set_is_partitioned(admission_.is_partitioned(member));
     reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_) &&
                                 GYREFS_GUARD(repair_exclusion));
     if (reply.is_repair_running())
@@ -131,6 +132,15 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   *fence.mutable_stamp() = block::encode_stamp(view_.stamp);
   for (const auto& [incarnation, lease] : leases_.get_members()) fence.add_active(incarnation);
   co_return reply;
+}
+
+Task<Result<proto::AnnounceDiskStopReply>> LeaderTerm::handle(const proto::AnnounceDiskStopRequest& request) {
+  CO_ASSIGN_OR_RETURN(const DiskEntry server, decode_disk_entry(request.disk()));
+  const Result<DiskId> disk = identify_disk(view_.disk_table, server);
+  if (disk.ok()) leases_.record_planned_stop(*disk);
+  // This process may be about to stop with the same machine.
+  if (!co_await committer_.commit_change([](ClusterView&) {})) co_return make_not_leader_error();
+  co_return proto::AnnounceDiskStopReply();
 }
 
 Task<Result<proto::FetchClusterViewReply>> LeaderTerm::handle(const proto::FetchClusterViewRequest&) {

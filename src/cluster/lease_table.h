@@ -55,6 +55,7 @@ class LeaseTable {
       entry->second.problem = problem;
   }
   const DiskMonitor& get_disks() const { return disks_; }
+  void record_planned_stop(DiskId disk) { disks_.record_planned_stop(disk); }
   // True if `incarnation` is active, is not about to be expelled, and has renewed recently.
   bool is_renewing(Incarnation incarnation) const;
   bool is_expulsion_pending(Incarnation incarnation) const;

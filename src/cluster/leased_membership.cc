@@ -41,7 +41,7 @@ class LeasedMembership final : public Membership {
                                                     : LeaseTiming(environment.config).node),
         margin_(member.role == MemberRole::kManager ? 0ns : LeaseTiming(environment.config).cache_margin),
         view_(std::move(view)),
-        history_(view_.stamp),
+        history_(get_view_history()),
         lease_(environment.runtime),
         rpc_(environment, incarnation),
         peers_(std::in_place, environment, server, rpc_, view_, incarnation) {
@@ -102,6 +102,8 @@ class LeasedMembership final : public Membership {
   }
 
  private:
+  const TermHistory& get_view_history() const { return view_.stamp; }
+
   // Abandons the pending long poll, if any.
   void restart_renewals() {
     renewal_tasks_.emplace(environment_.tasks);
@@ -164,7 +166,7 @@ class LeasedMembership final : public Membership {
       if (!status.ok()) environment_.logger.error("ignoring a view: {}", std::string(status.message()));
     }
     // The leader that ends this incarnation may have another history.
-    if (!reply.is_expelled() && !reply.must_give_up_lease()) history_ = view_.stamp;
+    if (!reply.is_expelled() && !reply.must_give_up_lease()) history_ = get_view_history();
     adopt_disks();
     view_changed_.notify_all();
     interrupt_member_calls();
@@ -239,10 +241,11 @@ Task<std::unique_ptr<Membership>> join_cluster(Environment environment, rpc::Rpc
   while (true) {
     const auto reply = co_await leader->client.call<proto::JoinClusterReply>([&request] { return request; });
     if (const Duration delay(reply.message.retry_delay()); delay > 0s) {
-      environment.logger.warn("the cluster manager delays the join by at least {} ms, because {}",
-                              delay / 1ms,
-                              reply.message.is_repair_running() ? "gyrefs fsck --repair is running"
-                                                                : member.name + " has failed repeatedly");
+      environment.logger.warn(
+          "the cluster manager delays the join by at least {} ms, because {}", delay / 1ms,
+          reply.message.is_repair_running() ? "gyrefs fsck --repair is running"
+          : reply.message.is_partitioned()  ? "most other nodes cannot reach " + member.address.to_string()
+                                            : member.name + " has failed repeatedly");
       // A new cluster manager may admit the node earlier.
       co_await environment.runtime.sleep_for(std::min(delay, environment.config.lease_duration));
       continue;

@@ -22,7 +22,7 @@ Task<Result<proto::ProbeMemberReply>> probe_member(rpc::RpcClient& rpc, const Cl
   proto::ProbeMemberRequest request;
   request.set_incarnation(incarnation);
   request.mutable_peers()->Add(peers.begin(), peers.end());
-  request.mutable_padding()->resize(kProbePaddingSize);
+  if (peers.empty()) request.mutable_padding()->resize(kProbePaddingSize);
   co_return co_await rpc.call<proto::ProbeMemberReply>(rpc::Peer{member->address}, request,
                                                        {.timeout = timeout});
 }
@@ -37,13 +37,17 @@ PeerMonitor::PeerMonitor(const Environment& environment, rpc::RpcServer& server,
       service_(environment, server),
       tasks_(environment.tasks) {
   service_.add_method(this, &PeerMonitor::handle_probe);
+  service_.add_method(this, &PeerMonitor::handle_address_probe);
 }
 
 void PeerMonitor::report_unreachable(Incarnation peer) {
-  if (peer == incarnation_ || view_.find_active_member(peer) == nullptr) return;
+  const Member* member = view_.find_active_member(peer);
+  if (peer == incarnation_ || member == nullptr) return;
   if (!suspects_.contains(peer)) {
     if (suspects_.size() >= kMaxPeerCount) return;
-    tasks_.spawn(monitor_peer(peer));
+    // A keepalive timeout is as much evidence as the probes that would have failed during it.
+    const bool is_silent = rpc_.has_keepalive_timeout(member->address);
+    tasks_.spawn(monitor_peer(peer, is_silent ? timing_.peer_timeout / timing_.probe_timeout : 0));
   }
   suspects_[peer].last_report_time = runtime_.get_time();
 }
@@ -69,10 +73,21 @@ Task<Result<proto::ProbeMemberReply>> PeerMonitor::handle_probe(const proto::Pro
   for (const Incarnation peer : request.peers()) probes.push_back(is_reachable(peer));
   const std::vector<bool> results = co_await collect_all(runtime_, std::move(probes));
   proto::ProbeMemberReply reply;
-  reply.mutable_padding()->resize(kProbePaddingSize);
+  reply.set_padding(request.padding());
   for (int index = 0; index < request.peers_size(); ++index) {
     if (results[index]) reply.add_reachable_peers(request.peers(index));
   }
+  co_return reply;
+}
+
+Task<Result<proto::ProbeAddressReply>> PeerMonitor::handle_address_probe(
+    const proto::ProbeAddressRequest& request, rpc::CallContext&) {
+  // The RpcServer answers a drain without any service.
+  const std::optional<Status> status = co_await run_with_timeout(
+      runtime_, timing_.probe_timeout,
+      rpc_.drain({request.host(), static_cast<uint16_t>(request.port())}, Lane::kControl));
+  proto::ProbeAddressReply reply;
+  reply.set_is_reachable(status && status->ok());
   co_return reply;
 }
 
@@ -80,11 +95,11 @@ Task<bool> PeerMonitor::is_reachable(Incarnation peer) {
   co_return (co_await probe_member(rpc_, view_, peer, {}, timing_.probe_timeout)).ok();
 }
 
-Task<> PeerMonitor::monitor_peer(Incarnation peer) {
+Task<> PeerMonitor::monitor_peer(Incarnation peer, int64_t initial_failure_count) {
   // Failures are counted, and not timed, so that a pause of this process confirms nothing.
   const Duration report_timeout = timing_.base_period + timing_.peer_timeout;
   Suspect& suspect = suspects_.at(peer);
-  for (int failure_count = 1;; ++failure_count) {
+  for (int64_t failure_count = initial_failure_count + 1;; ++failure_count) {
     const TimePoint start_time = runtime_.get_time();
     const bool is_resolved = start_time > suspect.last_report_time + report_timeout ||
                              view_.find_active_member(peer) == nullptr || co_await is_reachable(peer);

@@ -37,8 +37,10 @@ class PeerMonitor {
 
   Task<Result<proto::ProbeMemberReply>> handle_probe(const proto::ProbeMemberRequest& request,
                                                      rpc::CallContext&);
+  Task<Result<proto::ProbeAddressReply>> handle_address_probe(const proto::ProbeAddressRequest& request,
+                                                              rpc::CallContext&);
   Task<bool> is_reachable(Incarnation peer);
-  Task<> monitor_peer(Incarnation peer);
+  Task<> monitor_peer(Incarnation peer, int64_t initial_failure_count);
 
   Runtime& runtime_;
   rpc::RpcClient& rpc_;

@@ -5,13 +5,12 @@
 #include <algorithm>
 
 #include "cluster/peer_monitor.h"
-#include "runtime/combinators.h"
 
 namespace gyrefs::cluster {
 namespace {
 
-constexpr size_t kWitnessCount = 8;
-constexpr size_t kMaxSuspectCount = 128;
+// Each investigation has two, and costs every member four probes.
+constexpr size_t kMaxSuspectCount = 8;
 
 }  // namespace
 
@@ -72,58 +71,41 @@ void ReportArbiter::record_cluster_health() {
     last_impairment_time_ = now;
 }
 
-std::vector<Incarnation> ReportArbiter::select_witnesses(Incarnation reporter, Incarnation peer) const {
-  std::vector<Incarnation> witnesses;
-  for (const auto& [incarnation, lease] : leases_.get_members()) {
-    if (incarnation != reporter && incarnation != peer && leases_.is_renewing(incarnation)) {
-      witnesses.push_back(incarnation);
-    }
-  }
-  const size_t count = std::min(kWitnessCount, witnesses.size());
-  for (size_t index = 0; index < count; ++index) {
-    const size_t offset = environment_.runtime.get_random_number() % (witnesses.size() - index);
-    std::swap(witnesses[index], witnesses[index + offset]);
-  }
-  witnesses.resize(count);
-  return witnesses;
+// A manager relays nothing between nodes, so its links do not join two sides.
+std::set<Incarnation> ReportArbiter::find_side(const LinkSurvey& survey, Incarnation member) const {
+  const auto is_node = [this](Incarnation incarnation) {
+    return leases_.is_renewing(incarnation) &&
+           leases_.get_members().at(incarnation).role == MemberRole::kNode;
+  };
+  return is_node(member) ? survey.find_component(member, is_node) : std::set<Incarnation>();
+}
+
+std::set<Incarnation> ReportArbiter::find_smaller_side(const LinkSurvey& survey, Incarnation member,
+                                                       Incarnation other_end) const {
+  std::set<Incarnation> side = find_side(survey, member);
+  const bool is_smaller =
+      !side.contains(other_end) && find_side(survey, other_end).size() >= std::max<size_t>(side.size(), 2);
+  return is_smaller && GYREFS_GUARD(partition_side) ? side : std::set<Incarnation>();
 }
 
 Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   Runtime& runtime = environment_.runtime;
-  // The investigation lasts long enough for a member that has died to stop counting as renewing.
   const TimePoint end_time = runtime.get_time() + timing_.silence_threshold * 4 / 3;
-  const std::vector<Incarnation> ends{reporter, peer};
-  std::vector<Incarnation> sources = select_witnesses(reporter, peer);
-  sources.insert(sources.begin(), ends.begin(), ends.end());
-  std::vector<Task<Result<proto::ProbeMemberReply>>> probes;
-  probes.reserve(sources.size());
-  for (size_t index = 0; index < sources.size(); ++index) {
-    probes.push_back(probe_member(rpc_, view_, sources[index], index < ends.size() ? sources : ends,
-                                  2 * timing_.probe_timeout));
-  }
-  const auto replies = co_await collect_all(runtime, std::move(probes));
-
-  std::map<Incarnation, size_t> link_counts;
-  bool is_link_working = false;
-  for (size_t index = 0; index < sources.size(); ++index) {
-    if (!replies[index].ok()) continue;
-    for (const Incarnation target : replies[index]->reachable_peers()) {
-      is_link_working = is_link_working || (sources[index] == reporter && target == peer);
-      ++link_counts[sources[index]];
-      ++link_counts[target];
-    }
-  }
-  co_await runtime.sleep_until(end_time);
+  const LinkSurvey survey = co_await survey_links(environment_, rpc_, view_, leases_, reporter, peer);
+  // The death of either end would resolve a single broken link, so such a member gets the time to stop
+  // counting as renewing.
+  if (find_smaller_side(survey, reporter, peer).empty() && find_smaller_side(survey, peer, reporter).empty())
+    co_await runtime.sleep_until(end_time);
   const auto end_investigation = [&] {
     suspects_.erase(reporter);
     suspects_.erase(peer);
   };
   const auto are_both_renewing = [&] { return leases_.is_renewing(reporter) && leases_.is_renewing(peer); };
-  if (is_link_working || !are_both_renewing()) co_return end_investigation();
+  if (survey.has_link(reporter, peer) || !are_both_renewing()) co_return end_investigation();
 
   // Expelling a manager that is not the leader fails no application call.
   const auto get_rank = [&](Incarnation incarnation) {
-    return std::tuple(link_counts[incarnation], incarnation == view_.leader,
+    return std::tuple(survey.count_links(incarnation), incarnation == view_.leader,
                       leases_.get_members().at(incarnation).role == MemberRole::kNode, -int64_t{incarnation});
   };
   const Incarnation victim = get_rank(peer) < get_rank(reporter) ? peer : reporter;
@@ -134,9 +116,14 @@ Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   end_investigation();
   if (!are_both_renewing()) co_return;
   environment_.count_event("probe_expel_unreachable_member");
-  expel_(victim,
-         fmt::format("{} cannot reach {}; their working links are {} and {}", view_.describe_member(reporter),
-                     view_.describe_member(peer), link_counts[reporter], link_counts[peer]));
+  std::string reason =
+      fmt::format("{} cannot reach {}; their working links are {} and {}", view_.describe_member(reporter),
+                  view_.describe_member(peer), survey.count_links(reporter), survey.count_links(peer));
+  const std::set<Incarnation> side = find_smaller_side(survey, victim, other_end);
+  if (side.empty()) co_return expel_(victim, std::move(reason));
+  environment_.count_event("probe_expel_partition_side");
+  reason += fmt::format("; it is among {} nodes{}", side.size(), kPartitionReasonSuffix);
+  for (const Incarnation member : side) expel_(member, reason);
 }
 
 }  // namespace gyrefs::cluster

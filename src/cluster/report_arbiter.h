@@ -4,13 +4,15 @@
 #include <map>
 #include <set>
 
-#include "cluster/lease_table.h"
+#include "cluster/link_survey.h"
 #include "rpc/rpc_client.h"
 
 namespace gyrefs::cluster {
 
 // The end of the expulsion reason after report_stalled.
 constexpr std::string_view kStallReasonSuffix = " reports that it blocks other members";
+// The end of the expulsion reason of a node that reaches none of the nodes of a larger side.
+constexpr std::string_view kPartitionReasonSuffix = " on the smaller side of a partition";
 
 // Decides, during one term, which members to expel after reports about members that still renew their leases.
 class ReportArbiter {
@@ -21,7 +23,8 @@ class ReportArbiter {
   ReportArbiter(const Environment& environment, rpc::RpcClient& rpc, const ClusterView& view,
                 const LeaseTable& leases, ExpelFunction expel);
 
-  // Probes both ends of the link from other members, and expels the end with fewer working links.
+  // Probes both ends of the link from other members, and expels the end with fewer working links. If the
+  // nodes are partitioned between the two ends, that end's whole side is expelled with it.
   void report_unreachable(Incarnation reporter, Incarnation peer);
   // Expels `peer`, unless the cluster was impaired during the last lease period, or `peer` has waited for its
   // kernel during the last watcher_timeout. A recovery is no impairment for a node that reports itself.
@@ -33,8 +36,13 @@ class ReportArbiter {
   void record_cluster_health();
 
  private:
-  std::vector<Incarnation> select_witnesses(Incarnation reporter, Incarnation peer) const;
   Task<> investigate_link(Incarnation reporter, Incarnation peer);
+  // Returns the nodes that are connected to `member`. Empty for a manager.
+  std::set<Incarnation> find_side(const LinkSurvey& survey, Incarnation member) const;
+  // The same, but empty unless `other_end` is on another side, which has at least two nodes and is not
+  // smaller.
+  std::set<Incarnation> find_smaller_side(const LinkSurvey& survey, Incarnation member,
+                                          Incarnation other_end) const;
 
   Environment environment_;
   rpc::RpcClient& rpc_;

@@ -17,6 +17,7 @@ proto::ClusterDisk encode_disk_state(const DiskState& state) {
   message.set_needs_rebuild(state.needs_rebuild);
   message.set_write_counter(state.write_counter);
   message.set_content_id(state.content_id);
+  message.set_is_outage_planned(state.is_outage_planned);
   return message;
 }
 
@@ -28,7 +29,8 @@ DiskState decode_disk_state(const proto::ClusterDisk& message) {
           message.is_long_outage(),
           message.needs_rebuild(),
           message.write_counter(),
-          message.content_id()};
+          message.content_id(),
+          message.is_outage_planned()};
 }
 
 }  // namespace

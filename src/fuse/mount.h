@@ -14,10 +14,10 @@ namespace gyrefs::fuse {
 // The process must not access its own mount.
 class Mount {
  public:
-  // Serves `node`, which must be ready, on `connection`. The supervisor reads the absolute `config_path`
+  // Serves `node`, which must have joined, on `connection`. The supervisor reads the absolute `config_path`
   // after the death of this process.
-  static Result<std::unique_ptr<Mount>> create(const Environment& environment, fs::Node& node,
-                                               Connection connection, const std::string& config_path);
+  static Task<Result<std::unique_ptr<Mount>>> create(Environment environment, fs::Node& node,
+                                                     Connection connection, std::string config_path);
   explicit Mount(Runtime& runtime);
   ~Mount();
 

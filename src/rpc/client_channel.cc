@@ -62,6 +62,7 @@ Task<Status> ClientChannel::connect() {
 Task<> ClientChannel::receive_frames() {
   if (const Status status = co_await connect(); !status.ok()) co_return close(std::string(status.message()));
   is_established_ = true;
+  client_.silent_peers_.erase(key_.first);
   for (PendingCall& call : calls_) connection_->send(std::move(call.frame));
   // A channel without calls was opened for the keepalives of the bulk lane.
   if (calls_.empty()) send_ping();
@@ -97,7 +98,9 @@ Task<> ClientChannel::monitor_peer() {
     if (is_closed_) break;
     if (!check_liveness()) {
       client_.environment_.count_event("probe_rpc_peer_timeout");
-      co_return close("the peer does not answer keepalives");
+      close("the peer does not answer keepalives");
+      client_.silent_peers_.insert(key_.first);
+      co_return;
     }
     if (!calls_.empty() || silent_tick_count_ > 0) continue;
     const uint64_t idle_call_count = call_count_;
@@ -128,6 +131,7 @@ void ClientChannel::send_ping() {
 void ClientChannel::close(std::string_view reason) {
   if (std::exchange(is_closed_, true)) return;
   client_.channels_.erase(key_);
+  client_.silent_peers_.erase(key_.first);
   const Status status =
       make_error(ClusterError::kUnreachable, fmt::format("{}: {}", key_.first.to_string(), reason));
   calls_.clear_and_dispose([&](PendingCall* call) {

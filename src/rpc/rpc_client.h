@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/timeouts.h"
 #include "rpc/connection_log.h"
@@ -72,6 +73,8 @@ class RpcClient {
   // Returns the error of the last connection attempt to `address` if the server ended its handshake: EACCES
   // for a refusal, and kUnreachable if it closed the connection. A call reports both as kUnreachable.
   Status get_handshake_error(const Address& address) const;
+  // True if the last connection to `address` that has opened or closed was closed for peer_timeout.
+  bool has_keepalive_timeout(const Address& address) const { return silent_peers_.contains(address); }
 
  private:
   friend class ClientChannel;
@@ -98,6 +101,7 @@ class RpcClient {
   bool has_priority_ = false;
   ConnectionLog connection_log_{environment_};
   std::map<Address, Status> handshake_errors_;
+  std::set<Address> silent_peers_;
   // The channels that have not failed. Each is owned by its coroutine.
   std::map<ChannelKey, ClientChannel*> channels_;
   TaskGroup tasks_;

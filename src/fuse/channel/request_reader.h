@@ -18,6 +18,7 @@ class RequestReader {
                 std::function<void(Request)> dispatch);
   ~RequestReader();
 
+  void start() { tasks_.spawn(read_requests()); }
   Task<> wait_until_disconnected() { return disconnected_.wait(); }
   // Dispatches the requests that the supervisor has read from the device.
   void read_forwarded_requests();

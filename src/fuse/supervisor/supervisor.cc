@@ -14,6 +14,7 @@
 #include "base/timeouts.h"
 #include "fuse/channel/child_process.h"
 #include "fuse/supervisor/supervisor_process.h"
+#include "runtime/combinators.h"
 #include "runtime/linux/clocks.h"
 
 namespace gyrefs::fuse {
@@ -61,14 +62,14 @@ Supervisor::Supervisor(const Environment& environment, const fs::Node& node, std
       socket_(get_io_context(environment.runtime)),
       tasks_(environment.tasks) {}
 
-Status Supervisor::start() {
+Task<Status> Supervisor::start() {
   const int timer = timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK);
-  if (timer < 0) return make_system_error(errno, "cannot create the supervisor's timer");
+  if (timer < 0) co_return make_system_error(errno, "cannot create the supervisor's timer");
   timer_.assign(timer);
-  RETURN_IF_ERROR(spawn_process());
+  CO_RETURN_IF_ERROR(co_await spawn_process());
   tasks_.spawn(monitor_process());
   tasks_.spawn(monitor_lease());
-  return {};
+  co_return Status();
 }
 
 void Supervisor::hand_over_changes() {
@@ -111,28 +112,31 @@ Task<> Supervisor::end_lease() {
   while (!are_caches_empty_) co_await changed_.wait();
 }
 
-Status Supervisor::spawn_process() {
+Task<Status> Supervisor::spawn_process() {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0)
-    return make_system_error(errno, "cannot create the supervisor's socket");
+    co_return make_system_error(errno, "cannot create the supervisor's socket");
   socket_ = Descriptor(get_io_context(environment_.runtime), sockets[0]);
   const absl::Cleanup close_child_socket = [&] { close(sockets[1]); };
-  ASSIGN_OR_RETURN(process_id_,
-                   spawn_supervisor({.device = device_->get_descriptor(),
-                                     .shared_state = state_->get_descriptor(),
-                                     .timer = timer_.native_handle(),
-                                     .socket = sockets[1],
-                                     .daemon_process_id = getpid(),
-                                     .max_request_size = device_->get_max_request_size(),
-                                     .lease_nanoseconds = environment_.config.lease_duration.count(),
-                                     .config_path = config_path_}));
+  CO_ASSIGN_OR_RETURN(process_id_,
+                      spawn_supervisor({.device = device_->get_descriptor(),
+                                        .shared_state = state_->get_descriptor(),
+                                        .timer = timer_.native_handle(),
+                                        .socket = sockets[1],
+                                        .daemon_process_id = getpid(),
+                                        .max_request_size = device_->get_max_request_size(),
+                                        .lease_nanoseconds = environment_.config.lease_duration.count(),
+                                        .config_path = config_path_}));
   // The process has a deadline, and is otherwise idle. This fails without CAP_SYS_NICE.
   setpriority(PRIO_PROCESS, process_id_, PRIO_MIN);
-  if (const Status status = leave_freezable_cgroups(process_id_); !status.ok()) {
+  // A write to cgroup.procs waits for a lock of the whole machine, for seconds if many mounts start at once.
+  const Status status = co_await run_on_worker(
+      environment_.runtime, [process_id = process_id_] { return leave_freezable_cgroups(process_id); });
+  if (!status.ok()) {
     environment_.logger.info("the supervisor stays in this process's cgroup: {}",
                              std::string(status.message()));
   }
-  return {};
+  co_return Status();
 }
 
 Task<> Supervisor::monitor_process() {
@@ -152,7 +156,7 @@ Task<> Supervisor::monitor_process() {
       }
     }
     co_await runtime.sleep_until(start_time + kMinRestartInterval);
-    if (const Status status = spawn_process(); status.ok()) {
+    if (const Status status = co_await spawn_process(); status.ok()) {
       environment_.count_event("supervisor_restart_count");
       // The predecessor may have consumed the timer's expiration.
       set_lease_end(state_->get_lease_end());

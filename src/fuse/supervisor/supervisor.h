@@ -21,7 +21,8 @@ class Supervisor : public cluster::LeaseListener {
              std::shared_ptr<Device> device, std::function<void()> read_backlog,
              std::function<void()> on_renewal);
 
-  Status start();
+  // Returns once no freeze of the daemon's cgroup stops the process.
+  Task<Status> start();
   // Follows end_lease and the cancellation of the requests. If changes are left unanswered, the process acts
   // as after the daemon's exit from now on, and outlives the daemon until it has failed them (I14).
   void hand_over_changes();
@@ -37,7 +38,7 @@ class Supervisor : public cluster::LeaseListener {
   Task<> end_lease() override;
 
  private:
-  Status spawn_process();
+  Task<Status> spawn_process();
   Task<> monitor_process();
   Task<> reap_process();
   Task<> monitor_lease();

@@ -15,6 +15,7 @@
 #include "fuse/channel/device.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/clocks.h"
+#include "runtime/linux/memory_lock.h"
 
 namespace gyrefs::fuse {
 namespace {
@@ -209,6 +210,7 @@ int run_supervisor(int argument_count, char** arguments, const ClusterTaskRunner
   prctl(PR_SET_NAME, kSupervisorProgramName);
   std::ignore = chdir("/");
   close_other_descriptors(parsed.list_descriptors());
+  lock_program_pages();
   SupervisorProcess(parsed, *state, run_cluster_task).run();
   return EXIT_SUCCESS;
 }

@@ -154,3 +154,10 @@ def test_idle_node_releases_its_request_buffers(make_cluster):
         return int(re.search(rf"{name}:\s+(\d+)", status)[1])
 
     wait_until(lambda: get_status_value("VmRSS") <= 32 * 1024 and get_status_value("Threads") <= 12)
+
+
+def test_daemons_lock_their_program_pages(cluster):
+    for name, process_id in cluster.pids.items():
+        mappings = Path(f"/proc/{process_id}/smaps").read_text()
+        code_flags = re.findall(r"r-xp .* /.*\n(?:.*\n)*?VmFlags:(.*)", mappings)
+        assert code_flags and all("lo" in flags.split() for flags in code_flags), name

@@ -98,6 +98,33 @@ TEST_F(DiskMonitorTest, RebuildAfterOneOutageSurvivesTheLeaderAndEndsWithTheOuta
   EXPECT_TRUE(get_state().is_up() && !get_state().needs_rebuild && !get_state().is_long_outage);
 }
 
+TEST_F(DiskMonitorTest, PlannedStopDefersTheRebuildOfThatOutageOnly) {
+  monitor_->record_planned_stop(0);
+  restart_first_disk(kPlannedOutageDuration);
+  EXPECT_FALSE(get_state().needs_rebuild);
+  run_for(1min);
+  restart_first_disk(kDiskRebuildDelay + 5s);
+  EXPECT_TRUE(get_state().needs_rebuild);
+}
+
+TEST_F(DiskMonitorTest, PlannedOutageSurvivesTheLeaderAndEndsInARebuild) {
+  monitor_->record_planned_stop(0);
+  is_first_disk_stopped_ = true;
+  change_leader();
+  run_for(kPlannedOutageDuration);
+  EXPECT_FALSE(get_state().needs_rebuild);
+  run_for(kDiskRebuildDelay);
+  EXPECT_TRUE(get_state().needs_rebuild);
+}
+
+TEST_F(DiskMonitorTest, StopOfAHungDiskIsNotPlanned) {
+  reports_[0].latency = kHungDiskLatency;
+  run_for(kStepDuration);
+  monitor_->record_planned_stop(0);
+  restart_first_disk(kDiskRebuildDelay);
+  EXPECT_TRUE(get_state().needs_rebuild);
+}
+
 TEST_F(DiskMonitorTest, OccasionalRestartsCauseNoRebuild) {
   for (int restart = 0; restart < 100; ++restart) {
     restart_first_disk(20s);
