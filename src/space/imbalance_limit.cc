@@ -4,6 +4,12 @@
 #include <cmath>
 
 namespace gyrefs::space {
+namespace {
+
+// A low weight must stay low for most of the way to the limit: a stripe is as slow as its slowest disk.
+constexpr int kAttenuationExponent = 8;
+
+}  // namespace
 
 double ImbalanceLimit::get_intended_difference(double weight, double free_fraction) const {
   const double limit = get_max_difference(weight);
@@ -15,7 +21,7 @@ double ImbalanceLimit::attenuate_weight(double weight, double free_fraction) con
   if (limit == 0) return 1;
   const double used_fraction = get_intended_difference(weight, free_fraction) / limit;
   const double reversed_weight = std::clamp(1 / weight, 1 - kMaxDeviation, 1 + kMaxDeviation);
-  return std::lerp(weight, reversed_weight, used_fraction * used_fraction * used_fraction);
+  return std::lerp(weight, reversed_weight, std::pow(used_fraction, kAttenuationExponent));
 }
 
 // The score of a disk is proportional to its weight and its free space, so it is at the mean at 1 / weight.

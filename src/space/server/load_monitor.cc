@@ -110,7 +110,9 @@ std::vector<std::optional<double>> LoadMonitor::measure_loads() const {
     if (!view_.disks[disk].is_up() || entries[disk].phase != DiskPhase::kActive) continue;
     const double reported_load = environment_.disk_directory.get_load(disk).cpu_utilization;
     const double host_load = host_loads.try_emplace(entries[disk].address.host, reported_load).first->second;
-    loads[disk] = std::max(host_load, latencies_[disk].estimate_utilization());
+    // The maximum of the two would hide a saturated disk or link whenever all machines are busy.
+    loads[disk] =
+        std::max(host_load, WeightController::kMinRelevantLoad) + latencies_[disk].estimate_utilization();
   }
   return loads;
 }

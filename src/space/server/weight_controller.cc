@@ -5,8 +5,6 @@
 namespace gyrefs::space {
 namespace {
 
-// A lower utilization delays no write, so all such loads count as equal.
-constexpr double kMinRelevantLoad = 0.3;
 constexpr double kProportionalGain = 2;
 // Both per second of writes. The decay lets a disk recover its share although no other disk is loaded.
 constexpr double kIntegralGain = 0.8;

@@ -46,6 +46,7 @@ TEST(ImbalanceLimitTest, ReversesThePreferenceAtTheLimit) {
   EXPECT_DOUBLE_EQ(limit.attenuate_weight(2, 0.4), 2);
   EXPECT_LT(limit.attenuate_weight(2, 0.3), 1);
   EXPECT_GT(limit.attenuate_weight(0.1, 0.5), 1);
+  EXPECT_LT(limit.attenuate_weight(0.1, 0.46), 0.15);
   EXPECT_DOUBLE_EQ(limit.get_intended_difference(0.1, 1), 0.1);
   EXPECT_DOUBLE_EQ(limit.get_intended_difference(1, 1), 0);
 }
@@ -195,8 +196,14 @@ TEST_F(LoadPlacementTest, ConnectsToTheDisksOfTheNextRegionBeforeItsFirstWrite) 
   EXPECT_GT(metrics.get_counter("rpc_connection_attempts"), connection_count);
 }
 
-TEST_F(LoadPlacementTest, AvoidsSaturatedDisksOfIdleMachines) {
+// The parameter is the CPU utilization of all machines.
+class SaturatedDiskTest : public LoadPlacementTest, public testing::WithParamInterface<double> {};
+
+INSTANTIATE_TEST_SUITE_P(IdleAndBusyMachines, SaturatedDiskTest, testing::Values(0.0, 0.9));
+
+TEST_P(SaturatedDiskTest, GetsFewerShards) {
   start_cluster({.disk_count = kDiskCount, .disk_size = 128 * kMiB});
+  set_cpu_loads(GetParam(), GetParam());
   // The ratio is too low for a writer to exclude the disks as slow.
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
     const Duration latency = disk < kBusyDiskCount ? 25ms : 10ms;
