@@ -25,17 +25,15 @@ import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from commands import BENCH_DIRECTORY, BUILD_DIRECTORY, GYREFS_BINARY, Metrics
+from commands import BENCH_DIRECTORY, GYREFS_BINARY, Metrics
 from scale.machine import MANAGER_COUNT
 from scale.records import Record, load_steps
 from scale.report import compute_steady_rate, find_benchmark_report, print_steps
-from scale.shaping import CPU_CGROUP_ROOT, SimulatedMachine, create_cpu_group, create_network, start_process
+from scale.shaping import CPU_CGROUP_ROOT, DELAY_LINE, SimulatedMachine, create_network, start_machine
 
 DATA_SHARD_COUNT, SHARD_COUNT = 16, 19
 DISK_SIZE_GIB = 4
-CACHE_SETTINGS = 'data_cache_size = "16MiB"', 'block_server_cache_size = "16MiB"'
 HOST_PREFIX = "machine"
-DELAY_LINE = BUILD_DIRECTORY / "delay_line"
 
 
 def resolve_path(text: str) -> Path:
@@ -113,7 +111,7 @@ def make_steps(options: argparse.Namespace) -> list[str]:
                       f"read:16:0:{shape}"])
     phases = "prepare,terrain," * bool(options.terrain_size) + "checkpoint,verify"
     for binary in options.binary or [GYREFS_BINARY]:
-        steps += [["up", binary, *CACHE_SETTINGS, *options.set],
+        steps += [["up", binary, *options.set],
                   ["forecast", f"--mib={options.size}", f"--terrain-mib={options.terrain_size}",
                    f"--phases={phases}", *["--step-barrier"] * options.step_barrier,
                    *options.forecast_options]]
@@ -175,10 +173,10 @@ def run_machines(options: argparse.Namespace, directory: Path) -> int:
     Path("key").touch(0o600)
     Path("key").write_text(os.urandom(32).hex() + "\n")
     machines = make_machines(options)
-    create_network(machines, options.switch_buffer, options.switch_priority, DELAY_LINE)
+    create_network(machines, options.switch_buffer, options.switch_priority)
     result_directory = options.result_directory or directory / "results"
-    processes = [start_process(machine.host, prepare_machine(options, index, result_directory),
-                               create_cpu_group(CPU_CGROUP_ROOT / directory.name, machine))
+    processes = [start_machine(machine, prepare_machine(options, index, result_directory),
+                               CPU_CGROUP_ROOT / directory.name)
                  for index, machine in enumerate(machines)]
     has_failed = any([process.wait() for process in processes])
     steps = load_steps([result_directory])

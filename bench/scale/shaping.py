@@ -9,6 +9,9 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from commands import BUILD_DIRECTORY
+
+DELAY_LINE = BUILD_DIRECTORY / "delay_line"
 MTU = 9000
 # Holds one segmentation offload packet, so that the shapers need not segment it.
 BURST_BYTES = 80_000
@@ -56,8 +59,8 @@ def make_delay_commands(host: str) -> list[str]:
             "action mirred egress redirect dev delay"]
 
 
-def create_network(machines: list[SimulatedMachine], switch_buffer_kib: int, has_switch_priority: bool,
-                   delay_line: Path) -> None:
+def create_network(machines: list[SimulatedMachine], switch_buffer_kib: int,
+                   has_switch_priority: bool) -> None:
     addresses = {machine.host: f"10.200.{index // 250}.{index % 250 + 1}"
                  for index, machine in enumerate(machines)}
     Path("hosts").write_text("".join(f"{address} {host}\n" for host, address in addresses.items())
@@ -76,9 +79,6 @@ def create_network(machines: list[SimulatedMachine], switch_buffer_kib: int, has
         if machine.delay_ms:
             script += make_delay_commands(host)
     subprocess.run(["sh", "-e"], input="\n".join(script), text=True, check=True)
-    for machine in machines:
-        if machine.delay_ms:
-            start_process(machine.host, [delay_line, "delay", round(machine.delay_ms * 1000)])
 
 
 def create_cpu_group(parent: Path, machine: SimulatedMachine) -> Path | None:
@@ -92,7 +92,16 @@ def create_cpu_group(parent: Path, machine: SimulatedMachine) -> Path | None:
     return group
 
 
-def start_process(host: str, command: list[object], cpu_group: Path | None = None) -> subprocess.Popen[bytes]:
+def start_machine(machine: SimulatedMachine, command: list[object],
+                  parent_cpu_group: Path) -> subprocess.Popen[bytes]:
+    """Returns the process of `command`. The CPU quota also covers the delay line."""
+    cpu_group = create_cpu_group(parent_cpu_group, machine)
+    if machine.delay_ms:
+        start_process(machine.host, [DELAY_LINE, "delay", round(machine.delay_ms * 1000)], cpu_group)
+    return start_process(machine.host, command, cpu_group)
+
+
+def start_process(host: str, command: list[object], cpu_group: Path | None) -> subprocess.Popen[bytes]:
     def enter_scheduling_group() -> None:
         # This keeps other load on the host from delaying the process. The links bound its CPU time.
         os.setsid()
