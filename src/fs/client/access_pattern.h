@@ -21,6 +21,8 @@ class AccessPattern {
   // The plan ends at `file_size`, and repeats nothing of earlier plans while the pattern lasts.
   ReadAheadPlan plan_read_ahead(Range range, uint64_t file_size, uint64_t max_window_size, TimePoint now);
   Range get_last_range() const { return last_range_; }
+  // Returns true if the last read was sequential or strided.
+  bool is_regular() const { return window_size_ > 0; }
 
  private:
   void grow_window(uint64_t read_size, uint64_t max_window_size);

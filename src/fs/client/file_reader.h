@@ -2,6 +2,7 @@
 
 #include "fs/client/access_pattern.h"
 #include "fs/client/flusher.h"
+#include "fs/client/writer_pattern.h"
 
 namespace gyrefs::fs {
 
@@ -17,6 +18,8 @@ Task<Result<uint64_t>> fetch_exact_size(const NodeContext& context, CachedInode&
 // The read-ahead of data and mappings for one handle.
 struct ReadAheadState {
   AccessPattern pattern;
+  WriterPattern writer_pattern;
+  bool is_searching_mapping = false;
   // The file ranges that wait for their mappings. One coroutine serves them in order while there are any.
   std::vector<Range> pending_ranges;
   uint64_t sequential_window_size = 0;
@@ -46,8 +49,10 @@ class FileReader {
   Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state);
   Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap, ReadAheadState& state);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
-  void start_read_ahead(const InodeReference& inode, Range range,
+  void start_read_ahead(const InodeReference& inode, Range range, const std::vector<Mapping>& mappings,
                         const std::shared_ptr<ReadAheadState>& state);
+  Task<> prefetch_next_write(InodeReference inode, MappingSearch search,
+                             std::shared_ptr<ReadAheadState> state);
   Task<> prefetch_pending_ranges(InodeReference inode, std::shared_ptr<ReadAheadState> state);
   void prefetch_layouts(const CachedInode& inode, uint64_t offset, ReadAheadState& state);
   Task<std::vector<Mapping>> predict_mappings(InodeReference inode, Range range, ReadAheadState& state);

@@ -9,10 +9,11 @@ class ReadAheadTest : public FileSystemFixture {
   static constexpr uint64_t kRecordCount = 24;
   static constexpr uint64_t kRecordSize = 300 * kKiB;
 
-  void write_records() {
+  // The sizes of the records vary by up to `size_variation`.
+  void write_records(uint64_t size_variation = 0) {
     for (uint64_t index = 0; index < kRecordCount; ++index) {
       const uint64_t offset = records_.empty() ? 0 : records_.back().end;
-      records_.push_back({offset, offset + kRecordSize});
+      records_.push_back({offset, offset + kRecordSize + size_variation * (index * index % 7) / 6});
       write_record(index, 'a');
     }
   }
@@ -64,6 +65,39 @@ TEST_F(ReadAheadTest, StridedReaderIsServedAheadAndLoadsOnlyItsRecords) {
   for (uint64_t index = 1; index < kRecordCount; index += 3)
     EXPECT_EQ(read_record(index), index > 7) << index;
   EXPECT_LT(simulator_.get_counter_total("disk_read_bytes"), (kRecordCount / 3 + 1) * kRecordSize);
+}
+
+TEST_F(ReadAheadTest, ReaderOfOneWritersUnequalRecordsIsServedAheadAndLoadsOnlyThose) {
+  write_records(100 * kKiB);
+  close_writers();
+  uint64_t cached_count = 0;
+  uint64_t byte_count = 0;
+  for (uint64_t index = 1; index < kRecordCount; index += 2) {
+    cached_count += read_record(index);
+    byte_count += records_[index].get_length();
+  }
+  // The first two reads show the pattern, and the first read in each further region is not predicted.
+  EXPECT_GE(cached_count, kRecordCount / 4);
+  EXPECT_LT(simulator_.get_counter_total("disk_read_bytes"), byte_count + kRecordSize);
+}
+
+TEST_F(ReadAheadTest, ReadAheadOfTheNextWriteHidesNoLaterWrite) {
+  write_records(100 * kKiB);
+  simulator_.run_for(3s);
+  uint64_t index = 1;
+  for (; simulator_.get_counter_total("probe_read_ahead_of_next_write") == 0; index += 2) {
+    ASSERT_LT(index + 2, kRecordCount);
+    read_record(index);
+  }
+  write_record(index, 'b');
+  read_record(index, 'b');
+}
+
+TEST_F(ReadAheadTest, IrregularReadsOfSeveralWritersAreNotReadAhead) {
+  write_records(100 * kKiB);
+  close_writers();
+  for (uint64_t index = 1; index < kRecordCount; index += 3) EXPECT_FALSE(read_record(index)) << index;
+  EXPECT_EQ(simulator_.get_counter_total("probe_read_ahead_of_next_write"), 0);
 }
 
 TEST_F(ReadAheadTest, ReadAheadWithoutATokenRevokesNothingAndHidesNoLaterWrite) {
