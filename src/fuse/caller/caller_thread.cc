@@ -1,7 +1,6 @@
 #include "fuse/caller/caller_thread.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
@@ -12,6 +11,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <map>
 #include <thread>
 #include <vector>
 
@@ -142,7 +142,7 @@ Result<SystemCall> CallerThread::get_system_call() const {
 }
 
 Result<std::optional<SystemCall>> CallerThread::find_system_call() const {
-  ASSIGN_OR_RETURN(const std::string text, read_system_call_file());
+  ASSIGN_OR_RETURN(const std::string text, read_cached_file("syscall"));
   const std::optional<SystemCall> call = parse_system_call(text);
   if (!call && !text.starts_with("running")) return make_error(EPROTO, "unknown format of /proc/TID/syscall");
   return call;
@@ -189,21 +189,21 @@ Result<size_t> CallerThread::read_memory(std::span<const iovec> sources, std::sp
   return copied_size;
 }
 
-Result<std::string> CallerThread::read_system_call_file() const {
+Result<std::string> CallerThread::read_cached_file(std::string_view name) const {
   // Opening the file costs several times more than reading it. The descriptors end with the calling thread.
-  thread_local absl::flat_hash_map<uint32_t, int> descriptors;
-  if (const auto entry = descriptors.find(thread_id_); entry != descriptors.end()) {
+  thread_local std::map<std::pair<uint32_t, std::string_view>, int> descriptors;
+  if (const auto entry = descriptors.find({thread_id_, name}); entry != descriptors.end()) {
     Result<std::string> text = read_proc_file(entry->second, 0);
     if (text.ok()) return text;
     // The thread may have ended, and another may have its id.
     close_raw(descriptors.extract(entry).mapped());
   }
   if (descriptors.size() >= kMaxCachedDescriptorCount) {
-    for (const auto& [thread_id, descriptor] : std::exchange(descriptors, {})) close_raw(descriptor);
+    for (const auto& [key, descriptor] : std::exchange(descriptors, {})) close_raw(descriptor);
   }
-  const int descriptor = open_proc_file(*this, "syscall");
+  const int descriptor = open_proc_file(*this, name);
   if (descriptor < 0) return make_error(errno);
-  descriptors[thread_id_] = descriptor;
+  descriptors[{thread_id_, name}] = descriptor;
   return read_proc_file(descriptor, 0);
 }
 

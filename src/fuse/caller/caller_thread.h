@@ -42,7 +42,8 @@ std::vector<iovec> skip_bytes(std::span<const iovec> buffers, uint64_t size);
 enum class IdNamespace : uint8_t { kDaemon, kProcMount };
 
 // Reads the state of the thread that waits for a request. Every method can block for as long as the thread's
-// process likes, so only a function that CallTracker runs has access to this class.
+// process likes, so only a function that CallTracker runs has access to this class. read_stack is the
+// exception.
 //
 // Once `is_cancelled` is set, the request may have been answered and `thread_id` may name another program.
 // All methods then fail with ECANCELED.
@@ -63,6 +64,9 @@ class CallerThread {
   Result<std::string> read_file(std::string_view name) const;
   // Returns the content of /proc/TID/comm, which ends with a newline, or an empty string.
   std::string read_name() const { return read_file("comm").value_or(""); }
+  // Returns the innermost frames of the kernel stack, or an empty string. With
+  // KernelFeatures::has_exec_update_lock, this does not block while the thread waits for a reply.
+  std::string read_stack() const { return read_cached_file("stack").value_or(""); }
   // Returns the counter `label` of the thread's finished system calls: "syscr:" or "syscw:".
   Result<uint64_t> count_finished_calls(std::string_view label) const;
   // Returns RLIMIT_FSIZE, or UINT64_MAX. Does not block, and unlike prlimit needs no CAP_SYS_RESOURCE.
@@ -103,7 +107,9 @@ class CallerThread {
   // Repeats `probe`, which returns Result<std::optional<Value>>, until it fails or has a value.
   template <typename Value, typename Probe>
   Result<Value> poll_thread(Probe probe) const;
-  Result<std::string> read_system_call_file() const;
+  // Returns the first 4 KiB of /proc/TID/`name`, through a descriptor that the calling thread keeps open.
+  // `name` must be static.
+  Result<std::string> read_cached_file(std::string_view name) const;
 
   const uint32_t thread_id_;
   const IdNamespace id_namespace_;

@@ -420,6 +420,14 @@ TransferCall make_kernel_call(const Transfer& transfer) {
   return {.is_identified = true, .size = transfer.size, .is_append = transfer.has_append_descriptor};
 }
 
+bool is_plain_system_call(const CallerThread& thread, const Transfer& transfer) {
+  if (lacks_data(transfer) || transfer.limit.can_be_filled_by(transfer.size, 1)) return false;
+  // A thread that has not left its processor yet has no stack, or an incomplete one.
+  const std::string stack = thread.read_stack();
+  return absl::StrContains(stack, " fuse_") &&
+         absl::StrContains(stack, transfer.direction == Direction::kRead ? " vfs_read+" : " vfs_write+");
+}
+
 Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer& transfer) {
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
   if (const std::optional<Submission> submission = decode_system_call(system_call, transfer.direction)) {

@@ -87,6 +87,10 @@ struct TransferCall {
 // For sendfile, splice, exec and threads of the kernel, whose requests are independent of each other.
 TransferCall make_kernel_call(const Transfer& transfer);
 
+// Returns true if the kernel stack shows that `transfer` is a whole read, write, pread or pwrite. Those have
+// no flags, so make_kernel_call describes them. Blocks only like CallerThread::read_stack.
+bool is_plain_system_call(const CallerThread& thread, const Transfer& transfer);
+
 Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer& transfer);
 
 // Returns true if the thread is submitting an io_uring entry whose first request is `transfer`.

@@ -83,6 +83,7 @@ class Device {
     minor_version_ = minor_version;
     max_write_size_ = max_write_size;
   }
+  uint32_t get_minor_version() const { return minor_version_; }
   size_t get_max_write_size() const { return max_write_size_; }
   // True if an invalidation makes the kernel drop the attributes in the replies to its earlier requests.
   bool can_drop_attribute_replies() const { return minor_version_ >= 32; }

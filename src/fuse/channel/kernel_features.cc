@@ -203,10 +203,12 @@ RequestLimit choose_request_limit(uint64_t request_size, spdlog::logger& logger,
   return {static_cast<uint16_t>(std::min(read_limit(limit_path), desired_count))};
 }
 
-KernelFeatures probe_kernel_features(spdlog::logger& logger) {
+KernelFeatures probe_kernel_features(uint32_t protocol_minor_version, spdlog::logger& logger) {
   const Result<KernelFeatures> result = serve_probe();
   if (!result.ok()) logger.info("cannot probe the kernel: {}", std::string(result.status().message()));
-  const KernelFeatures features = result.value_or(KernelFeatures());
+  KernelFeatures features = result.value_or(KernelFeatures());
+  // Linux 5.10.
+  features.has_exec_update_lock = protocol_minor_version >= 32;
   logger.info(
       "kernel features: advances_ring_offset={} advances_direct_ring_offset={} has_noappend_flag={} "
       "uses_ring_worker_for_writes={}",

@@ -34,7 +34,7 @@ struct RequestLimit {
 RequestLimit choose_request_limit(uint64_t request_size, spdlog::logger& logger,
                                   const std::string& limit_path = kMaxPagesLimitPath);
 
-// The behaviour of the running kernel that neither its version nor INIT shows.
+// The behaviour of the running kernel that no flag of INIT shows.
 struct KernelFeatures {
   // An io_uring request on a FOPEN_DIRECT_IO file advances its offset: without and with O_DIRECT.
   bool advances_ring_offset = false;
@@ -43,12 +43,15 @@ struct KernelFeatures {
   bool has_noappend_flag = true;
   // io_uring leaves each write without O_DIRECT to a worker thread, so none interrupts a system call.
   bool uses_ring_worker_for_writes = false;
-  // If false, the other members are assumptions.
+  // If false, the members above are assumptions.
   bool is_probed = false;
+  // execve takes the lock that a read of /proc/TID/stack needs only after the other threads of its process
+  // have ended (Linux 5.7). The protocol version shows that, and not the probe.
+  bool has_exec_update_lock = false;
 };
 
 // Tests the kernel on a private FUSE file system that is attached to no directory, and logs the result.
 // Returns the defaults if the daemon may not use io_uring. Blocks for milliseconds.
-KernelFeatures probe_kernel_features(spdlog::logger& logger);
+KernelFeatures probe_kernel_features(uint32_t protocol_minor_version, spdlog::logger& logger);
 
 }  // namespace gyrefs::fuse

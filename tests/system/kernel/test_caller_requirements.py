@@ -53,7 +53,7 @@ def test_daemon_that_may_open_no_file_handle_is_refused(cluster):
 
 
 def test_append_whose_inspection_is_denied_is_refused(cluster):
-    restart_with_denied_paths(cluster, "node-0", f"*/{os.getpid()}/syscall")
+    restart_with_denied_paths(cluster, "node-0", f"*/{os.getpid()}/*")
     local, remote = cluster.get_paths("log")
     remote.write_bytes(b"old")
     with open_descriptor(local, os.O_WRONLY | os.O_APPEND) as descriptor, expect_error(errno.EACCES):
