@@ -204,9 +204,9 @@ INSTANTIATE_TEST_SUITE_P(IdleAndBusyMachines, SaturatedDiskTest, testing::Values
 TEST_P(SaturatedDiskTest, GetsFewerShards) {
   start_cluster({.disk_count = kDiskCount, .disk_size = 128 * kMiB});
   set_cpu_loads(GetParam(), GetParam());
-  // The ratio is too low for a writer to exclude the disks as slow.
+  // Even for a write that waits for another, the ratio is too low for a writer to exclude the disks as slow.
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
-    const Duration latency = disk < kBusyDiskCount ? 25ms : 10ms;
+    const Duration latency = disk < kBusyDiskCount ? 20ms : 10ms;
     cluster->get_fixture().get_disk(disk).get_options() = {.minimum_latency = latency,
                                                            .maximum_latency = latency};
   }
