@@ -23,6 +23,7 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
   request.mutable_create()->set_mode(properties.mode);
   request.mutable_create()->set_device(properties.device);
   request.mutable_create()->set_symlink_target(std::move(properties.symlink_target));
+  request.mutable_create()->set_is_unnamed(properties.is_unnamed);
   proto::Inode last_record;
   set_permissions(last_record,
                   {.mode = properties.mode, .user_id = caller.user_id, .group_id = caller.group_id});
@@ -82,7 +83,7 @@ Task<Status> DirectoryClient::rename(InodeId source_directory, std::string sourc
 Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId directory, std::string name,
                                                                        proto::DirectoryChangeRequest request,
                                                                        Credentials caller) {
-  CO_RETURN_IF_ERROR(check_name(name));
+  if (!request.create().is_unnamed()) CO_RETURN_IF_ERROR(check_name(name));
   const InodeReference inode = inodes_.get(directory);
   const Mutex::Permit lock = co_await inode->requests.mutex.acquire();
   // The directory stores the result for a retry, so it must outlast its removal by another node.

@@ -23,6 +23,21 @@ Task<> list_claim_holders(const NodeContext& context, token::TokenKey key, std::
   holders = co_await context.tokens.list_holders(key, token::TokenMode::kRead);
 }
 
+// Returns true if one of `holders` has a claim for `use`.
+Task<bool> recall_claims(const NodeContext& context, InodeId inode, FileUse use,
+                         std::set<Incarnation> holders) {
+  proto::ClaimRecall recall;
+  recall.set_inode(inode);
+  recall.set_is_execution(use == FileUse::kExecute);
+  std::vector<Task<std::optional<proto::ClaimRecallReply>>> calls;
+  for (const Incarnation holder : holders) {
+    context.count_event("claim_recall_count");
+    calls.push_back(call_holder<proto::ClaimRecallReply>(context, holder, recall, HolderCall::kToWatcher));
+  }
+  const auto replies = co_await collect_all(context.runtime, std::move(calls));
+  co_return std::ranges::any_of(replies, [](const auto& reply) { return reply && reply->is_claimed(); });
+}
+
 // Acquires the token of `use`, and then recalls that of the other use. Returns true if a holder has a claim.
 // This node must neither hold the token of `use` nor be releasing it.
 Task<bool> has_conflicting_claim(const NodeContext& context, InodeId inode, FileUse use) {
@@ -35,20 +50,19 @@ Task<bool> has_conflicting_claim(const NodeContext& context, InodeId inode, File
   requests.spawn(list_claim_holders(context, get_claim_key(inode, other_use), holders));
   requests.spawn(prefetch_open_token(context, inode));
   co_await requests.join();
-
-  proto::ClaimRecall recall;
-  recall.set_inode(inode);
-  recall.set_is_execution(other_use == FileUse::kExecute);
-  std::vector<Task<std::optional<proto::ClaimRecallReply>>> calls;
-  for (const Incarnation holder : holders) {
-    context.count_event("claim_recall_count");
-    calls.push_back(call_holder<proto::ClaimRecallReply>(context, holder, recall, HolderCall::kToWatcher));
-  }
-  const auto replies = co_await collect_all(context.runtime, std::move(calls));
-  co_return std::ranges::any_of(replies, [](const auto& reply) { return reply && reply->is_claimed(); });
+  co_return co_await recall_claims(context, inode, other_use, std::move(holders));
 }
 
 }  // namespace
+
+Task<Result<bool>> may_have_writer(NodeContext context, InodeId inode) {
+  // All readers of a checkpoint would otherwise call all its writers.
+  constexpr size_t kMaxRecallCount = 4;
+  std::set<Incarnation> holders;
+  co_await list_claim_holders(context, get_claim_key(inode, FileUse::kWrite), holders);
+  if (holders.size() > kMaxRecallCount) co_return true;
+  co_return co_await recall_claims(context, inode, FileUse::kWrite, std::move(holders));
+}
 
 Task<Result<FileClaim>> claim_file(NodeContext context, InodeReference inode, FileUse use) {
   ClaimState& state = inode->get_claim_state(use);

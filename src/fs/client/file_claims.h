@@ -7,6 +7,7 @@ namespace gyrefs::fs {
 
 // As in FileSystem.
 Task<Result<FileClaim>> claim_file(NodeContext context, InodeReference inode, FileUse use);
+Task<Result<bool>> may_have_writer(NodeContext context, InodeId inode);
 
 // Tells a claimant whether this node has a conflicting claim.
 class FileClaimService {

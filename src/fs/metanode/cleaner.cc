@@ -105,9 +105,10 @@ Task<Status> Cleaner::delete_inode(InodeId id) {
   CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await owner_.take_over({id}));
   LockedInode& inode = locked.at(id);
   if (!inode.is_live()) co_return Status();
-  // The caller has seen a link count of 0 under an earlier lock, so that count must be final. Only the
-  // salvage of a lost header resets it.
-  GYREFS_CHECK(inode.record.link_count() == 0 || inode.record.is_salvaged());
+  // The caller has seen a link count of 0 under an earlier lock. An unnamed file may have got a link since.
+  // The salvage of a lost header resets the count without one.
+  if (inode.record.link_count() > 0 && !inode.record.is_salvaged() && GYREFS_GUARD(linked_orphan))
+    co_return Status();
   inode.record.set_is_deleted(true);
   // The running job frees the extents, and the id is in the cleanup set already.
   InodeChange change;

@@ -14,12 +14,13 @@
 namespace gyrefs::fuse {
 namespace {
 
-// lseek(SEEK_END) also reads the cached size some time after the reply to its request.
-constexpr std::array<std::string_view, 2> kSizeReadingFunctions{"splice_read", "lseek"};
+// lseek(SEEK_END) also reads the cached size some time after the reply to its request. A read without
+// FOPEN_DIRECT_IO has the race of splice.
+constexpr std::array<std::string_view, 5> kSizeReadingFunctions{
+    "splice_read", "lseek", "generic_file_read_iter", "filemap_read", "buffered_read"};
 
 // Returns those of `inodes` from which `thread` may splice. The inode number is compared without its device,
-// because a wrong match only causes a wait. fdinfo has it from Linux 5.14 on, and splice uses the page cache
-// of a direct I/O file from Linux 6.5 on.
+// because a wrong match only causes a wait. fdinfo has it from Linux 5.14 on.
 std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<InodeId>& inodes) {
   // A worker of io_uring can splice from a registered file, which needs no descriptor.
   if (thread.read_name().starts_with("iou-wrk-")) return inodes;
@@ -29,8 +30,10 @@ std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<In
   for (const int descriptor : *descriptors) {
     const Result<std::string> text = thread.read_file(absl::StrCat("fdinfo/", descriptor));
     if (!text.ok() && !has_error(text, ENOENT)) return inodes;
-    const InodeId inode = find_labelled_number(text.value_or(""), "ino:").value_or(0);
-    if (inodes.contains(inode)) open_inodes.insert(inode);
+    if (text.value_or("").empty()) continue;
+    const std::optional<uint64_t> inode = find_labelled_number(*text, "ino:");
+    if (!inode) return inodes;
+    if (inodes.contains(*inode)) open_inodes.insert(*inode);
     if (open_inodes.size() == inodes.size()) break;
   }
   return open_inodes;

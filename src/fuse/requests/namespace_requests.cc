@@ -30,8 +30,9 @@ Task<Reply> handle_mknod(const HandlerContext& context, const Request& request) 
 Task<Reply> handle_create(const HandlerContext& context, const Request& request) {
   const auto input = request.get_argument<fuse_create_in>();
   const InodeId directory = request.inode;
-  const std::string name = request.get_string(sizeof(input));
-  const fs::NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS)};
+  const bool is_unnamed = request.has_opcode(FUSE_TMPFILE);
+  const std::string name = is_unnamed ? "" : request.get_string(sizeof(input));
+  const fs::NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS), .is_unnamed = is_unnamed};
   // An iteration is repeated if another node removes the file meanwhile.
   while (context.runtime.get_time() < request.deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;

@@ -1,0 +1,60 @@
+# Shared mappings and O_TMPFILE
+
+`numpy.memmap`, scipy's NetCDF reader and `mpirun` with its `TMPDIR` on the mount failed with ENODEV, and a request for SQLite's WAL mode made
+the database unreadable. All files had `FOPEN_DIRECT_IO`, with which the kernel refuses `MAP_SHARED`.
+
+## Options for writable mappings
+
+| Option | Result |
+|---|---|
+| Keep a copy of each page, and write back only the changed bytes under a read token | Not built. Another node sees a store only after `msync`, which breaks SQLite's WAL index. |
+| Take the write token only if `/proc/PID/maps` shows a writable mapping | Not built. A page that `sendfile` has read can be mapped by any process without a request. |
+| Take the write token in every page READ of a node id that is open with `O_RDWR` | **Chosen.** A file without page READs, such as the checkpoint, pays nothing. |
+
+On a toy file system, the last option lost none of 10,361 increments on Linux 7.3, and 102 of 1,665 on 6.12, which copies a dirty page and does not
+wait for its WRITE. We ran the real test only on 7.3, so `Device::has_writable_mappings` requires its protocol, 7.46. Lower it for a kernel that passes
+`test_shared_mappings.py` and `test_dirty_mappings.py`; 6.16 to 7.2 are the candidates. A probe at mount time would need a dirty mapping of the daemon's own
+file system, with which a killed daemon could not exit.
+
+## What went wrong
+
+**Three nodes made 16 increments in 55 s, and then got SIGBUS.** There were two causes, which we fixed together. The revoke invalidated twice, before its flush and after it. The
+READ that the first had restarted was waiting for the token, and the second gave it its whole grace period, which doubles up to 1 s. And the invalidation
+usually got the new page before the faulting thread did. With one invalidation and a lifetime of 1 ms, the same nodes made 15,000 increments in 4.3 s at a load of 120,
+and passed a page around 300 times in 1.3 s.
+
+**Two nodes that only called `sendfile` both got EIO after 55 s,** in 3 of the 300 rounds of the differential test. The read of a restarted READ keeps running. With read pins, it and its repetition were
+pinned by the same grant. With write pins it got the grant alone, the next revoke followed, and the repetition became the next abandoned read. A read's pin is now shared within its node, whatever the mode of its token.
+
+**A store beyond the end of the file became data** after a local `pwrite` further on. The kernel does not zero the rest of the last page.
+
+**Truncation.** The kernel holds back all writeback until the SETATTR is answered. The first design skipped the invalidation of a local truncation, and failed it with EINTR when it
+blocked a revoke. Reading showed two more cases: the raise of the size for an extending `ftruncate` drops the dirty last page, and would wait for itself; and a remote extension before the reply would let
+the kernel write truncated pages back. Writing the pages back at the capability check, which precedes the lock, removes all three.
+At first we then delayed every writable READ until the reply. In the differential test, a second truncation waited for the inode lock of a first, which waited for the page of a delayed READ, and a private mapping
+got EFAULT after 2 s. So only processes with a shared mapping are delayed, and by at most 50 ms while the truncation has no lock.
+
+**A reply after the commit** would cost one commit for each page, because an invalidation waits for each WRITE. It would also block the invalidation at the end of a lease while the disks are
+unreachable, so each late renewal would lose stores. The daemon therefore answers first. It queues the data only if the kernel has accepted the answer: otherwise the supervisor has failed the request,
+and the token may be gone.
+
+A writeback waits for space in the write log. A full log whose oldest record is an append that waits for the same revoke forms a cycle, which ends with a failed writeback at `operation_timeout`. We have not seen it.
+
+## Read-only mappings on older kernels
+
+Those need an open without `FOPEN_DIRECT_IO`, so `read` uses the page cache too. We first did that for every `O_RDONLY` open. The forecast cycle on three mounts with the interfaces of Linux 4.18, alternating, at a load of 85:
+
+| | Direct reads | Every `O_RDONLY` open cached |
+|---|---|---|
+| Append, median ms | 6.0, 3.3, 7.1 | 53, 98, 120 |
+| Checkpoint, MB/s | 141, 188, 96 | 100, 67, 64 |
+| Terrain read, MB/s | 459, 292, 236 | 228, 250, 419 |
+
+The monitor cached the last page of the log, and each append waited for the splice barrier. So a file that is empty or has a writer keeps direct reads, and cannot be mapped on those kernels.
+An age limit alone would refuse a file that was just written and closed. The cached path has run only on 7.3 with the old protocol, not on an old kernel.
+
+## O_TMPFILE
+
+The design was an inode that its node creates alone, with its open token pinned before the commit. We send an ordinary creation without a name to the directory's metanode instead, which gives the
+permission check, the exactly-once rule and the cleanup set with 10 lines. If the cleaner deletes the file before its open, CREATE's existing loop creates another. The cleaner had asserted that
+a link count of 0 is final, and now checks it again under its lock.
