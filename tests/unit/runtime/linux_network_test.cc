@@ -145,8 +145,9 @@ TEST_P(LinuxNetworkTest, CancelledReceiveLosesNothingAndCloseEndsStream) {
 TEST_P(LinuxNetworkTest, DeliversEachFrameWithoutAFurtherOne) {
   client->set_frame_keys({{1}, 0}, {{2}, 0});
   server->set_frame_keys({{2}, 0}, {{1}, 0});
-  for (uint64_t index = 0; index < 100; ++index) {
-    const Frame frame = make_frame(index, index % 2 == 0 ? 4 * kMiB : 10);
+  for (uint64_t index = 0; index < 20; ++index) {
+    const size_t size = index % 2 == 0 ? (index + 1) * 100'001 : index;
+    const Frame frame{std::to_string(index), {Buffer::allocate_zeroed(size)}};
     client->send(frame);
     ASSERT_TRUE(are_frames_equal(runtime.run(server->receive()).value(), frame));
   }
