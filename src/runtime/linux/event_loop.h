@@ -7,11 +7,11 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <functional>
 #include <string_view>
-#include <thread>
 #include <vector>
 
 #include "base/result.h"
 #include "base/types.h"
+#include "runtime/linux/worker_pool.h"
 #include "runtime/task.h"
 
 namespace gyrefs::inline runtime {
@@ -19,8 +19,8 @@ namespace gyrefs::inline runtime {
 namespace asio = boost::asio;
 using Descriptor = asio::posix::stream_descriptor;
 
-// The Asio contexts of a LinuxRuntime: one for its event loop, and one that its worker threads share.
-// Only the first has descriptors: an event in a shared context also wakes a second thread, to poll meanwhile.
+// The Asio context and the worker threads of a LinuxRuntime. Only the event loop waits for descriptors: an
+// event in a context with several threads also wakes a second one, to poll meanwhile.
 class EventLoop {
  public:
   using Transfer = std::function<void(bool is_on_worker)>;
@@ -29,10 +29,9 @@ class EventLoop {
   static constexpr size_t kMaxSmallTransferSize = 64 * kKiB;
 
   EventLoop(size_t worker_count, Duration spin_duration);
-  ~EventLoop();
 
   asio::io_context& get_context() { return context_; }
-  asio::io_context& get_worker_context() { return worker_context_; }
+  WorkerPool& get_workers() { return workers_; }
 
   // Runs `callback` before the loop next polls, so that one system call submits the I/O of a whole turn.
   void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
@@ -50,21 +49,14 @@ class EventLoop {
   // Polls until spin_duration_ after `start`. Returns whether a handler ran.
   bool spin_for_handler(TimePoint start);
 
-  // Exposes the first half of the destructor, which destroys the pending handlers but keeps the services.
-  struct Context : asio::io_context {
-    using io_context::io_context;
-    using io_context::shutdown;
-  };
-
-  Context worker_context_;
-  Context context_{1};
-  WorkGuard worker_guard_{worker_context_.get_executor()};
+  asio::io_context context_{1};
   WorkGuard guard_{context_.get_executor()};
   std::vector<std::function<void()>> deferred_;
   // The share of the event loop in the current turn.
   size_t small_transfer_count_ = 0;
   Transfer large_transfer_;
-  std::vector<std::thread> workers_;
+  // Destroyed before context_, whose descriptors its jobs may own.
+  WorkerPool workers_;
 
   // False if the process started with one usable CPU, where a handoff to a worker only adds context switches.
   const bool has_parallel_workers_;

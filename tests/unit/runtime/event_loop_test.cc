@@ -1,28 +1,60 @@
 #include "runtime/linux/event_loop.h"
 
 #include <fcntl.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sys/eventfd.h>
 
 #include <boost/asio/post.hpp>
+#include <future>
+#include <latch>
 
 namespace gyrefs {
 namespace {
 
-// A connection of one lane has pending handlers in both contexts. ASan detects a wrong order of destruction.
-TEST(EventLoopTest, DestroysPendingHandlersThatOwnDescriptorsOfTheOtherContext) {
-  const int loop_descriptor = eventfd(0, EFD_CLOEXEC);
-  const int worker_descriptor = eventfd(0, EFD_CLOEXEC);
+// A connection has pending handlers and pending jobs. ASan detects a wrong order of destruction.
+TEST(EventLoopTest, DestroysPendingHandlersAndJobsThatOwnDescriptors) {
+  const int handler_descriptor = eventfd(0, EFD_CLOEXEC);
+  const int job_descriptor = eventfd(0, EFD_CLOEXEC);
   {
     EventLoop loop(1, 0s);
-    loop.get_worker_context().stop();
-    asio::post(loop.get_worker_context(),
-               [descriptor = std::make_shared<Descriptor>(loop.get_context(), loop_descriptor)] {});
+    loop.get_workers().submit([] { std::this_thread::sleep_for(50ms); });
+    loop.get_workers().submit(
+        [descriptor = std::make_shared<Descriptor>(loop.get_context(), job_descriptor)] {});
     asio::post(loop.get_context(),
-               [descriptor = std::make_shared<Descriptor>(loop.get_worker_context(), worker_descriptor)] {});
+               [descriptor = std::make_shared<Descriptor>(loop.get_context(), handler_descriptor)] {});
   }
-  EXPECT_EQ(fcntl(loop_descriptor, F_GETFD), -1);
-  EXPECT_EQ(fcntl(worker_descriptor, F_GETFD), -1);
+  EXPECT_EQ(fcntl(handler_descriptor, F_GETFD), -1);
+  EXPECT_EQ(fcntl(job_descriptor, F_GETFD), -1);
+}
+
+TEST(EventLoopTest, RunsOneLargeTransferOfEachTurnItself) {
+  const cpu_set_t cores = get_usable_cores();
+  if (CPU_COUNT(&cores) == 1) GTEST_SKIP() << "with one core, the event loop runs every transfer";
+  EventLoop loop(2, 0s);
+  for (int turn = 0; turn < 2; ++turn) {
+    std::vector<std::future<bool>> futures;
+    for (const size_t size : {4 * kMiB, 256 * kKiB, 256 * kKiB, 1 * kKiB}) {
+      const auto promise = std::make_shared<std::promise<bool>>();
+      futures.push_back(promise->get_future());
+      loop.start_transfer(size, [promise](bool is_on_worker) { promise->set_value(is_on_worker); });
+    }
+    loop.run_deferred();
+    std::vector<bool> is_on_worker(futures.size());
+    std::transform(futures.begin(), futures.end(), is_on_worker.begin(),
+                   [](auto& future) { return future.get(); });
+    EXPECT_THAT(is_on_worker, testing::ElementsAre(true, false, true, false));
+  }
+}
+
+// Each job blocks until all have started, so a lost wake-up would hang the test.
+TEST(WorkerPoolTest, RunsAsManyJobsAtOnceAsItHasWorkers) {
+  constexpr int kWorkerCount = 4;
+  WorkerPool pool(kWorkerCount);
+  for (int round = 0; round < 200; ++round) {
+    const auto started = std::make_shared<std::latch>(kWorkerCount);
+    for (int index = 0; index < kWorkerCount; ++index) pool.submit([started] { started->arrive_and_wait(); });
+    started->wait();
+  }
 }
 
 }  // namespace
