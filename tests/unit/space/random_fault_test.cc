@@ -30,6 +30,8 @@ class RandomFaultScenario {
   explicit RandomFaultScenario(const SpaceClusterOptions& options) : cluster_(options) {}
 
   Simulator& get_simulator() { return simulator_; }
+  // Adds a fault that random ones rarely cause: the leader receives a free that it cannot make durable.
+  void isolate_leader_at_first_free() { should_isolate_leader_ = true; }
 
   // Returns the number of simulator events.
   uint64_t run() {
@@ -80,6 +82,7 @@ class RandomFaultScenario {
     } else if (choice < 7) {
       freed_.push_back({live_[index].extents, {}});
       live_.erase(live_.begin() + index);
+      if (std::exchange(should_isolate_leader_, false)) isolate_leader_from_disks();
       co_await cluster_.get_store(node).free(freed_.back().extents);
     } else {
       const StoredData stored = live_[index];
@@ -118,6 +121,14 @@ class RandomFaultScenario {
     }
   }
 
+  void isolate_leader_from_disks() {
+    MemberProcess* const leader = fixture_.find_leader();
+    for (DiskId disk = 0; leader != nullptr && disk < simulator_.get_disks().size(); ++disk) {
+      simulator_.get_network().partition_one_way(leader->get_process().get_host(),
+                                                 fixture_.get_block_server(disk).get_host());
+    }
+  }
+
   void fail_member() {
     MemberProcess* member = simulator_.get_random_bool(0.4)
                                 ? fixture_.find_leader()
@@ -148,6 +159,7 @@ class RandomFaultScenario {
   std::vector<StoredData> freed_;
   uint64_t operation_count_ = 0;
   uint64_t write_count_ = 0;
+  bool should_isolate_leader_ = false;
   SpaceCluster cluster_;
   Simulator& simulator_ = cluster_.get_simulator();
   ClusterFixture& fixture_ = cluster_.get_fixture();
@@ -189,12 +201,18 @@ TEST(RandomFaultReplayTest, DependsOnlyOnTheSeed) {
   EXPECT_EQ(RandomFaultScenario(3).run(), RandomFaultScenario(3).run());
 }
 
+void run_with_isolated_leader(uint64_t seed) {
+  RandomFaultScenario scenario(seed);
+  scenario.isolate_leader_at_first_free();
+  scenario.run();
+}
+
 bool detects_injected_bug(uint64_t seed, const std::string& bug) {
   const DisabledGuard guard(bug);
   testing::TestPartResultArray failures;
   const testing::ScopedFakeTestPartResultReporter reporter(&failures);
   try {
-    RandomFaultScenario(seed).run();
+    run_with_isolated_leader(seed);
   } catch (const std::runtime_error&) {
     return true;
   }
@@ -204,8 +222,12 @@ bool detects_injected_bug(uint64_t seed, const std::string& bug) {
 class InjectedBugTest : public testing::TestWithParam<std::string> {};
 
 TEST_P(InjectedBugTest, IsDetected) {
-  EXPECT_TRUE(std::ranges::any_of(std::views::iota(0, 200),
-                                  [](int seed) { return detects_injected_bug(seed, GetParam()); }));
+  const auto seeds = std::views::iota(0, 200);
+  const auto seed =
+      std::ranges::find_if(seeds, [](int seed) { return detects_injected_bug(seed, GetParam()); });
+  ASSERT_NE(seed, seeds.end());
+  // The same seed passes without the bug.
+  run_with_isolated_leader(*seed);
 }
 
 INSTANTIATE_TEST_SUITE_P(Bugs, InjectedBugTest,
