@@ -64,3 +64,33 @@ for its mapping, in the first 5 s for its token too, and then for the slowest of
 With several ranks on a mount, their writes alternate in its regions, and the pattern does not occur. Those ranks have several reads in flight anyway, and reached 0.97 of the probe.
 
 A sequential window of 200 ms of the reader's rate, instead of 60 ms, gained nothing in the shaped network (39.2 against 39.6 MB/s).
+
+## 253 machines
+
+`076a0bed`, which has these changes and those to the network, the sizes and the appends. One run, with every byte verified. MB/s for each machine until the slowest has
+finished, and in parentheses from 20% to 80% of the bytes; for the probe, its median machine.
+
+| | 1 rank | Probe | Share | 4 ranks | Probe | Share | Target |
+|---|---|---|---|---|---|---|---|
+| Checkpoint | 18.9 (23) | At most 40.4 (93) | At least 0.47 | 30.8 (53) | 72.4 (133) | 0.43 | 0.8, **missed** |
+| Cold terrain | 32.5 (89) | 47.7 (104) | 0.68 | 48.1 (110) | 62.4 (151) | 0.77 | 0.9, **missed** |
+| Read-back | 39.2 (58) | 47.7 (104) | 0.82 | 46.9 (101) | 62.4 (151) | 0.75 | 0.9, **missed** |
+
+The slowest machine of the first probe did not finish within its time slot. The stolen time of a machine changes within a minute, so each figure has another slowest machine.
+
+- The slowest machines lost 55 to 65% of their CPU time. They stored 14% of the median, against 25% on the 64 machines. Their own payloads took 2.5 times the median, and in the probe they take at least 2.3 times.
+- **With one rank, the metanode was one of them.** It had won the race to create the file, lost 26 to 56% of its CPU time, and kept the role, because 0.5 idle cores do not count as saturated.
+  Its requests took 90 to 200 ms, and the median rank waited 19 of its 47 s for sizes. With four ranks, the metanode lost 6%, and that wait was 0.9 s.
+- With four ranks, the median rank spent half of its time in appends, which the kernel runs one at a time for each mount.
+- The read-ahead of the next write found 55,182 of 56,428 reads. The read-back still had 0.65 of the terrain's steady rate. It depends on the metanode for each read, and that was the same slow machine at first.
+
+## What is left
+
+| Finding | Idea |
+|---|---|
+| A slow machine pays for the payload, the log record and the append in turn. If its payload took only as long as the probe's, the other two would still limit it to about 0.6 of the probe. | [One durable phase](not-merged/one-durable-phase.md) removes one of the three round trips. |
+| The metanode role does not see stolen time as such. | Add it to `CpuLoad`, and move a busy inode from a machine that loses more than a fifth. |
+| 93% of the terrain's reads reconstruct. Among 253 disks, a reader's estimates are mostly noise, and the parity shards that it then prefers are those on the slow machines. | Give the readers the leader's weights as the initial estimate. |
+| The first terrain read opens up to 150 connections on each machine. | Connect when the layouts are fetched ahead, or keep a writer's regions on fewer disks. |
+| The rebalancer started in the checkpoint's tail, when the writes were no longer heavy, and moved 112 shards. Its targets are the emptiest disks, which include the slow ones. | Let it wait for some seconds without heavy writes. |
+| Weights act only on new regions. In the first 64 MiB of each writer, a slow link still got 0.8 of a share. | Let the reply to a progress report retire the regions on such disks. |

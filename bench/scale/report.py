@@ -3,6 +3,7 @@
 import errno
 import json
 import re
+import shlex
 import statistics
 from collections import Counter
 from collections.abc import Callable
@@ -167,6 +168,15 @@ def format_calls(records: list[Record], start_seconds: float) -> list[str]:
     return lines
 
 
+def has_probe_reached_its_deadline(records: list[Record]) -> bool:
+    """A machine stops one second before the end of the time slot, even if it has bytes left."""
+    words = shlex.split(records[0].step)
+    if words[0] != "probe":
+        return False
+    deadline_rate = int(words[3]) * 2 ** 20 / 1e6 / (float(words[2]) - 1)
+    return any(rate < 1.02 * deadline_rate for rate in parse_probe_rates(records).values())
+
+
 def format_step(records: list[Record], probe_rates: ProbeRates, row_count: int) -> str:
     first = records[0]
     title = first.step if first.step.startswith(("probe", "up")) else f"{first.binary}: {first.step}"
@@ -174,6 +184,8 @@ def format_step(records: list[Record], probe_rates: ProbeRates, row_count: int) 
              f"({len(records)} machines, {max(record.seconds for record in records):.1f} s)"]
     lines += [f"  {line}" for record in records if not record.output.startswith("{")
               for line in record.output.splitlines()]
+    if has_probe_reached_its_deadline(records):
+        lines.append("  The slowest machine did not finish in its time slot, so the probe's rate is too high")
     lines += format_rates(records, probe_rates)
     if start_times := [call.start_us for record in records for call in get_rank_calls(record)]:
         lines += format_calls(records, min(start_times) / 1e6)

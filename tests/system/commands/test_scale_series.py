@@ -70,6 +70,13 @@ def test_report_names_the_slow_machine_its_wait_and_the_slow_block_server(tmp_pa
                           "server a 1.00 1.00 0.00 3.00"]
 
 
+@pytest.mark.parametrize("rate, is_truncated", [(40.4, True), (47.7, False)])
+def test_report_shows_a_probe_that_its_time_slot_has_ended(rate, is_truncated):
+    record = records.Record(0, "probe stripe_probe 27 1000 write:16:2:1:fixed:18", "gyrefs", "a", 100,
+                            output=f"write:16:2:1:fixed:18  {rate} MB/s per machine to the slowest\n")
+    assert ("did not finish" in report.format_step([record], {}, 1)) == is_truncated
+
+
 @pytest.mark.parametrize("has_step_barrier, expected_seconds", [(False, 7), (True, 10)])
 def test_bound_is_the_time_of_the_slowest_link(has_step_barrier, expected_seconds):
     step = [make_record("a", ["0,write,0,1,40,0", "0,append,0,1,64,0", "0,write,0,1,10,0"]),
