@@ -33,7 +33,11 @@ A connection returns to the message class only with an empty send queue. Otherwi
 | `f65ffabd` | 0.42 | 367, 19, 103 | 93, 987 |
 | With classes | 0.70, 0.70 | 283, 6, 5 | 17, 2 |
 
-The ranks write different amounts, which caps that share at 0.83. A host with `fq_codel` already prefers sparse flows, and a tunnel may ignore both marks. Neither was measured.
+The ranks write different amounts, which caps that share at 0.83. With 8 ranks on each mount it was 0.73 in two runs, against a cap of 0.87. **The targets of 0.75 and 0.80 are not met.**
+With one rank, the busiest link is idle for 16% of the time, while its writer waits for the last shard, the log and the append. Those packets still wait in the switch, whose ports have one queue.
+A switch that prefers both code points gave 0.74, and 0.85 in place of 0.80 from 20% to 80% of the bytes.
+
+A host with `fq_codel` already prefers sparse flows, and a tunnel may ignore both marks. Neither was measured.
 
 ## Congestion is not a stalled shard
 
@@ -47,4 +51,21 @@ retransmission timeout of TCP (200 ms or more) was enough for that, and the repe
 | **A ping behind the shard, and pings on the control lane** | Chosen. The first shows when the shard has arrived, and the others show that the server runs. |
 
 The pings start only after three times the others' duration plus 50 ms, so a healthy write sends none. A hung disk is detected as early as before. A silent server takes 50 ms more,
-and a link that stays slow at most twice as long plus 300 ms. The shaped network has no retry with or without the pings, so only the simulator shows their effect.
+and a link that stays slow at most twice as long plus 300 ms. The shaped network has no retry with or without the pings. On 253 virtual machines they
+extended the wait 55 times in two checkpoints, and 458 of 118,000 pieces were still written again. Those machines have slow servers, and no run without the pings was made.
+
+## One impaired block server
+
+Shaped network, one run each, as a share of the rate with healthy servers. The target is 0.8.
+
+| Server | Whole checkpoint | From 20% to 80% | Read-back |
+|---|---|---|---|
+| One of 36 is stopped for 0.3 s of each second | 0.95 | 0.97 | 0.96 |
+| For 1 s of every 2 s | 0.75 | 0.90 | 1.0 |
+| For 3 s of every 6 s (a longer checkpoint than the healthy one) | 0.9 | 0.92 | 1.0 |
+| One of 24 has a third of the link rate (two runs) | 0.74, 0.69 | 0.88, 0.84 | 0.95 |
+
+Two rows miss it. A write takes 0.3 s on these links, so a stop of 1 s ends before the timeout, and the server is never avoided. The slow link makes its shards take 2 to 2.6 times the median, which is
+below the factor of 4. Its weight fell to 0.1, but it still stored a third of a share, and a stripe is as slow as its slowest shard. A factor of 2 gave 0.77 in one run, which is too little for its false alarms.
+
+The remedy would be to return before the last shard is durable. That changes I1: the extent needs a durable note of its missing shard, and a repair after the writer's crash. It is not built.
