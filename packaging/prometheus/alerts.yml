@@ -71,6 +71,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log of {{ $labels.process }} says who was expelled and why."
+      - alert: GyreFSNodeLapsed
+        expr: increase(gyrefs_committed_lapse_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The log of {{ $labels.process }} says which node has lost its lease, and why."
       - alert: GyreFSRecoveryStalled
         expr: sum by (cluster) (gyrefs_members{state!="active"}) > 0
         for: 2m

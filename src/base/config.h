@@ -78,6 +78,9 @@ struct Config {
   }
   // A file system call fails with EIO after this time.
   Duration operation_timeout = kDefaultOperationTimeout;
+  // A node whose lease has ended keeps its descriptors, locks and calls if it returns within this time of its
+  // last renewal. With 0, the end of a lease is an expulsion.
+  Duration expulsion_timeout = 30s;
   // The processes that keep a lost file lock are terminated after this time. 0 disables that.
   Duration lost_lock_timeout = 30s;
   // Maximum age of a dirty write before its flush starts.

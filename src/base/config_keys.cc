@@ -54,6 +54,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"previous_lease_duration"},
     {"max_data_shards"},
     {"operation_timeout"},
+    {"expulsion_timeout"},
     {"lost_lock_timeout"},
     {"flush_interval"},
     {"scrub_interval"},

@@ -29,6 +29,7 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_duration("lease_duration", config.lease_duration, kLeaseBounds);
   reader.read_duration("previous_lease_duration", config.previous_lease_duration, kLeaseBounds);
   reader.read_duration("operation_timeout", config.operation_timeout, {1s, 1h});
+  reader.read_duration("expulsion_timeout", config.expulsion_timeout, {0s, 1h});
   reader.read_duration("lost_lock_timeout", config.lost_lock_timeout, {0s, 24h});
   reader.read_duration("flush_interval", config.flush_interval, {1ms, 1min});
   reader.read_duration("scrub_interval", config.scrub_interval, {0s, 8760h});

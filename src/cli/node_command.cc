@@ -1,3 +1,5 @@
+#include <set>
+
 #include "base/console_output.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
@@ -17,11 +19,15 @@ struct ExpelOptions {
 
 Result<Incarnation> select_member(const cluster::ClusterView& view, const ExpelOptions& options) {
   std::vector<Incarnation> matches;
+  std::set<uint64_t> session_ids;
   for (const auto& [incarnation, member] : view.members) {
     const bool is_selected = options.incarnation == kNoIncarnation || options.incarnation == incarnation;
-    if (is_selected && member.name == options.name && member.state == cluster::MemberState::kActive) {
+    if (!is_selected || member.name != options.name ||
+        (member.state != cluster::MemberState::kActive && !member.is_lapsed()))
+      continue;
+    // The members of a session are expelled together.
+    if (session_ids.insert(member.session_id).second || member.session_id == 0)
       matches.push_back(incarnation);
-    }
   }
   if (matches.size() == 1) return matches.front();
   if (!matches.empty()) {

@@ -128,6 +128,12 @@ class StatusCollector {
       const std::string description = view.describe_member(incarnation);
       if (const auto lease = membership_->leases.find(incarnation); lease != membership_->leases.end()) {
         add_lease(description, lease->second, entry);
+      } else if (member.is_lapsed()) {
+        entry["state"] = "lapsed";
+        add_problem(fmt::format(
+            "{} has lapsed, and keeps its locks; it is expelled unless it resumes within {}", description,
+            format_seconds(
+                encode_seconds(std::max<Duration>(member.expulsion_time.value() - view.lapse_clock, 0s)))));
       } else {
         add_problem(description + " is expelled, and its recovery is in progress");
       }

@@ -95,6 +95,7 @@ Task<Status> expel_member(Environment environment, rpc::RpcClient& rpc, Incarnat
   }
   proto::ExpelMemberRequest request;
   request.set_incarnation(member);
+  if (view.members.contains(member)) request.set_session_id(view.members.at(member).session_id);
   co_return (co_await call_cluster_manager<proto::ExpelMemberReply>(environment, rpc, request, timeout))
       .status();
 }

@@ -49,7 +49,7 @@ Task<bool> is_cluster_running(Environment environment, rpc::RpcClient& rpc, Dura
 Task<bool> is_manager_running(Environment environment, rpc::RpcClient& rpc, Duration timeout);
 
 // Returns once the expulsion of `member` is committed, which takes a lease period if it does not answer.
-// Fails with ENOENT if `member` has never joined.
+// It ends a lapse too. Fails with ENOENT if `member` has never joined.
 Task<Status> expel_member(Environment environment, rpc::RpcClient& rpc, Incarnation member,
                           Duration timeout = 30s);
 

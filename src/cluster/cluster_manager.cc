@@ -46,6 +46,8 @@ class ClusterManager::Implementation {
     add_method<proto::UpdateDamageRequest, proto::UpdateDamageReply>();
     // An alert on the increase of a counter needs a sample from before the first event.
     environment.metrics.get_counter("forced_expulsion_count");
+    environment.metrics.get_counter("committed_lapse_count");
+    environment.metrics.get_counter("committed_resumption_count");
     environment.metrics.get_counter("delayed_join_count");
     environment.metrics.get_counter("committed_expulsion_count");
     environment.metrics.get_histogram("fence_latency");
@@ -190,7 +192,8 @@ Task<> ClusterManager::enable_quotas(Incarnation leader) {
 Task<> ClusterManager::remove_members(Incarnation leader, std::vector<Incarnation> members) {
   return implementation_->commit_as_leader(leader, [members = std::move(members)](ClusterView& view) {
     for (const Incarnation incarnation : members) {
-      if (view.get_state(incarnation) == MemberState::kRecovered) view.members.erase(incarnation);
+      if (view.get_state(incarnation) == MemberState::kRecovered && !view.is_lapsed(incarnation))
+        view.members.erase(incarnation);
     }
   });
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,7 @@ enum class MemberState : uint8_t {
   // Its metadata log is replayed. Its metanode tokens are released.
   kMetadataReplayed,
   // Its dirty writes are replayed and its regions are released. Its other tokens and its locks are released.
-  // Only the deletion of its log remains.
+  // Only the deletion of its log remains. A lapsed member keeps its locks and its open tokens.
   kRecovered,
 };
 
@@ -39,7 +40,15 @@ struct Member {
   MemberState state = MemberState::kActive;
   // A random number from the member, which makes a repeated join request idempotent.
   uint64_t join_id = 0;
+  // The join_id of the earliest incarnation that this one continues, or tries to continue.
+  uint64_t session_id = 0;
+  // Config::expulsion_timeout of a node, and 0 for a manager.
+  Duration expulsion_timeout{};
+  // Set while it is lapsed: the ClusterView::lapse_clock at which it is expelled, unless it has a successor.
+  std::optional<Duration> expulsion_time = std::nullopt;
 
+  // It has ended, but its node may resume. It keeps its locks, open tokens, logs and sender states.
+  bool is_lapsed() const { return expulsion_time.has_value(); }
   bool operator==(const Member&) const = default;
 };
 
@@ -99,6 +108,8 @@ struct ClusterView {
   block::DiskStamp stamp{};
   // A quota limit has been set at some time, so writes and creations need credit.
   bool has_quotas = false;
+  // The time that has counted against lapsed members. It stands still without a leader.
+  Duration lapse_clock{};
 
   // An incarnation that joined after this view counts as kActive, and a removed one as kRecovered.
   MemberState get_state(Incarnation incarnation) const {
@@ -112,6 +123,22 @@ struct ClusterView {
     const auto member = members.find(incarnation);
     return member != members.end() && member->second.state == MemberState::kActive ? &member->second
                                                                                    : nullptr;
+  }
+
+  bool is_lapsed(Incarnation incarnation) const {
+    const auto member = members.find(incarnation);
+    return member != members.end() && member->second.is_lapsed();
+  }
+
+  // Returns the active and the lapsed members with `session_id`, in ascending order.
+  std::vector<Incarnation> list_session_members(uint64_t session_id) const {
+    std::vector<Incarnation> incarnations;
+    for (const auto& [incarnation, member] : members) {
+      if (session_id != 0 && member.session_id == session_id &&
+          (member.state == MemberState::kActive || member.is_lapsed()))
+        incarnations.push_back(incarnation);
+    }
+    return incarnations;
   }
 
   // Returns "?" if this view does not list `incarnation`.

@@ -23,7 +23,8 @@ Incarnation find_joined_member(const ClusterView& view, uint64_t join_id) {
 }
 
 Status JoinQueue::add_join(const ClusterView& view, const Member& member) {
-  if (member.state != MemberState::kActive) return make_error(EINVAL, "a joining member must be active");
+  if (member.state != MemberState::kActive || member.is_lapsed())
+    return make_error(EINVAL, "a joining member must be active");
   // Managers have a reserve, because only they can remove members.
   const size_t limit = kMaxMemberCount + (is_active_manager(member) ? kMaxMemberCount / 16 : 0);
   if (view.members.size() + members_.size() >= limit && !members_.contains(member.join_id)) {

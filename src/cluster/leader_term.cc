@@ -47,6 +47,21 @@ void LeaderTerm::expel_member(Incarnation incarnation, std::string reason, bool 
   committer_.request_commit();
 }
 
+Task<bool> LeaderTerm::end_session(uint64_t session_id, std::string reason, Incarnation leaseless_member) {
+  // A commit in progress can add a successor.
+  for (std::vector<Incarnation> members; !(members = view_.list_session_members(session_id)).empty();) {
+    if (committer_.has_ended()) co_return false;
+    lapses_.end_session(session_id, reason);
+    for (const Incarnation member : members) {
+      if (view_.is_lapsed(member)) continue;
+      expel_member(member, reason, /*has_member_lease=*/member != leaseless_member);
+    }
+    committer_.request_commit();
+    co_await committer_.get_change_condition().wait();
+  }
+  co_return true;
+}
+
 void LeaderTerm::expel_reported_member(Incarnation incarnation, std::string reason) {
   const Member* member = view_.find_active_member(incarnation);
   if (member != nullptr && member->role == MemberRole::kManager) reported_managers_.insert(member->name);
@@ -77,7 +92,7 @@ bool LeaderTerm::needs_leader_member(const ClusterView& view) const {
 
 bool LeaderTerm::has_pending_changes() const {
   return joins_.is_ready(view_) || needs_leader_member(view_) || leases_.has_pending_changes(view_) ||
-         stamps_.is_stamp_due(view_);
+         lapses_.has_pending_changes() || stamps_.is_stamp_due(view_);
 }
 
 void LeaderTerm::update_view(ClusterView& view) {
@@ -87,6 +102,7 @@ void LeaderTerm::update_view(ClusterView& view) {
     view.disk_table.epoch = view.epoch;
   }
   leases_.update_view(view);
+  lapses_.update_view(view);
   stamps_.update_view(view);
   if (needs_leader_member(view) && !committer_.is_resigning())
     view.leader = candidate_.server.get_incarnation();
@@ -134,6 +150,7 @@ Task<> LeaderTerm::run_timer() {
     // Only the planned interval counts as silence: renewals could not be received during any further delay.
     co_await environment_.runtime.sleep_for(interval);
     leases_.advance_renewal_ages(interval);
+    lapses_.advance_time(interval);
     arbiter_.record_cluster_health();
     serving_duration_ += interval;
     if (is_handover_requested_ ||

@@ -3,7 +3,7 @@
 #include "cluster/admission_control.h"
 #include "cluster/group_mover.h"
 #include "cluster/join_queue.h"
-#include "cluster/lease_table.h"
+#include "cluster/lapse_table.h"
 #include "cluster/report_arbiter.h"
 #include "cluster/stamp_issuer.h"
 #include "cluster/view_committer.h"
@@ -53,13 +53,19 @@ class LeaderTerm final : private ViewPolicy {
 
  private:
   void expel_member(Incarnation incarnation, std::string reason, bool has_member_lease = true);
+  // Expels the members of the session without a lapse. `leaseless_member` is known to have no lease.
+  // Returns false if the term ends first.
+  Task<bool> end_session(uint64_t session_id, std::string reason, Incarnation leaseless_member);
   void expel_reported_member(Incarnation incarnation, std::string reason);
   // Ends the term with kIsolated, because a report suggests that another manager has better links.
   void request_handover();
 
   bool has_pending_changes() const override;
   void update_view(ClusterView& view) override;
-  void prepare_for_view(const ClusterView& view) override { admission_.record_expulsions(view); }
+  void prepare_for_view(const ClusterView& view) override {
+    admission_.record_expulsions(view);
+    lapses_.record_commit(view);
+  }
   void record_new_view() override { leases_.record_commit(view_); }
   void start_serving() override;
 
@@ -83,6 +89,7 @@ class LeaderTerm final : private ViewPolicy {
   ViewCommitter committer_;
   const ClusterView& view_ = committer_.get_view();
   LeaseTable leases_;
+  LapseTable lapses_{environment_, view_, leases_};
   StampIssuer stamps_;
   AdmissionControl admission_;
   JoinQueue joins_;

@@ -19,6 +19,7 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
   last_request_times_[member.join_id] = serving_duration_;
   proto::JoinClusterReply reply;
   if (find_joined_member(view_, member.join_id) == kNoIncarnation) {
+    lapses_.record_join(member);
     reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
     reply.set_is_partitioned(admission_.is_partitioned(member));
     reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_) &&
@@ -51,17 +52,21 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
   }
   if (!view_.stamp.descends_from(block::decode_stamp_id(request.stamp_id())) &&
       GYREFS_GUARD(member_history)) {
-    expel_member(incarnation, "it has run on other disks");
+    const std::string reason = "it has run on other disks";
+    lapses_.end_session(view_.members.at(incarnation).session_id, reason);
+    expel_member(incarnation, reason);
     return {};
   }
   const Duration duration =
       leases_.renew_member(incarnation, request.view_epoch(), committer_.get_lease_end());
+  lapses_.record_renewal(incarnation);
+  if (request.has_has_resumed()) lapses_.finish_resumption(incarnation, request.has_resumed());
   leases_.record_program_version(incarnation, request.program_version());
   for (const Incarnation peer : request.unreachable_peers()) arbiter_.report_unreachable(incarnation, peer);
   leases_.record_problem(incarnation, request.problem());
   if (request.is_waiting_for_kernel()) arbiter_.record_kernel_wait(incarnation);
   for (const Incarnation peer : request.stalled_peers()) arbiter_.report_stalled(incarnation, peer);
-  if (leases_.is_fencing()) committer_.request_commit();
+  if (leases_.is_fencing() || request.has_has_resumed()) committer_.request_commit();
   return duration;
 }
 
@@ -77,6 +82,9 @@ Task<Result<proto::RenewMemberLeaseReply>> LeaderTerm::handle(const proto::Renew
   };
   last_request_times_[request.join_id()] = serving_duration_;
   proto::RenewMemberLeaseReply reply;
+  if (const auto member = view_.members.find(request.incarnation());
+      request.is_leaving() && member != view_.members.end() && member->second.join_id == request.join_id())
+    lapses_.end_session(member->second.session_id, kLeaveReason);
   if (is_active()) reply.set_lease_duration(accept_renewal(request).count());
 
   const TimePoint deadline =
@@ -170,18 +178,24 @@ Task<bool> LeaderTerm::wait_for_expulsion(Incarnation incarnation) {
 }
 
 Task<Result<proto::ExpelMemberReply>> LeaderTerm::handle(const proto::ExpelMemberRequest& request) {
-  expel_member(request.incarnation(), "an administrator has requested it");
+  const std::string reason = "an administrator has requested it";
+  // A member from an earlier release has no session id.
+  expel_member(request.incarnation(), reason);
+  if (!co_await end_session(request.session_id(), reason, kNoIncarnation)) co_return make_not_leader_error();
   if (!co_await wait_for_expulsion(request.incarnation())) co_return make_not_leader_error();
   co_return proto::ExpelMemberReply();
 }
 
 Task<Result<proto::ReleaseLeaseReply>> LeaderTerm::handle(const proto::ReleaseLeaseRequest& request) {
-  const Member* member = view_.find_active_member(request.incarnation());
+  const Incarnation incarnation = request.incarnation();
+  if (view_.find_active_member(incarnation) == nullptr && !view_.is_lapsed(incarnation))
+    co_return proto::ReleaseLeaseReply();
+  const Member& member = view_.members.at(incarnation);
   // A cluster that has been formatted again reuses the incarnation numbers, and may have the same key.
-  if (member != nullptr && (member->join_id == request.join_id() || !GYREFS_GUARD(release_join_id))) {
+  if (member.join_id == request.join_id() || !GYREFS_GUARD(release_join_id)) {
     environment_.count_event("lease_release_count");
-    expel_member(request.incarnation(), "its daemon has exited", /*has_member_lease=*/false);
-    if (!co_await wait_for_expulsion(request.incarnation())) co_return make_not_leader_error();
+    if (!co_await end_session(member.session_id, "its daemon has exited", incarnation))
+      co_return make_not_leader_error();
   }
   co_return proto::ReleaseLeaseReply();
 }

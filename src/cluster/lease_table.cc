@@ -198,10 +198,12 @@ void LeaseTable::record_commit(const ClusterView& view) {
     } else if (lease != members_.end()) {
       const bool is_forced = lease->second.expulsion_reason != kLeaveReason;
       environment_.logger.log(is_forced ? spdlog::level::warn : spdlog::level::info,
-                              "expelled {} (incarnation {}) in epoch {}: {}", member.name, incarnation,
-                              view.epoch, lease->second.expulsion_reason);
+                              "{} {} (incarnation {}) in epoch {}: {}",
+                              member.is_lapsed() ? "recorded a lapse of" : "expelled", member.name,
+                              incarnation, view.epoch, lease->second.expulsion_reason);
       environment_.count_event("committed_expulsion_count");
-      if (is_forced) environment_.count_event("forced_expulsion_count");
+      if (is_forced)
+        environment_.count_event(member.is_lapsed() ? "committed_lapse_count" : "forced_expulsion_count");
       expulsion_times_[incarnation] = now;
       members_.erase(lease);
       fences_[incarnation] = {view.epoch, now};

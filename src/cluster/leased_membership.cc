@@ -37,6 +37,7 @@ class LeasedMembership final : public Membership {
         leader_(std::move(leader)),
         incarnation_(incarnation),
         join_id_(member.join_id),
+        session_id_(member.session_id),
         period_(member.role == MemberRole::kManager ? LeaseTiming(environment.config).leader
                                                     : LeaseTiming(environment.config).node),
         margin_(member.role == MemberRole::kManager ? 0ns : LeaseTiming(environment.config).cache_margin),
@@ -57,6 +58,8 @@ class LeasedMembership final : public Membership {
 
   Incarnation get_incarnation() const override { return incarnation_; }
   uint64_t get_join_id() const override { return join_id_; }
+  StampId get_stamp_id() const override { return history_.get_id(); }
+  uint64_t get_session_id() const override { return session_id_; }
   rpc::RpcClient& get_rpc_client() override { return rpc_; }
   const ClusterView& get_view() const override { return view_; }
   Condition& get_view_condition() override { return view_changed_; }
@@ -85,6 +88,17 @@ class LeasedMembership final : public Membership {
   void report_stalled(Incarnation peer) override {
     if (stalled_peers_.size() >= PeerMonitor::kMaxPeerCount) return;
     stalled_peers_.insert(peer);
+  }
+
+  Task<> finish_resumption(bool has_resumed) override {
+    const auto is_finished = [this] {
+      return view_.list_session_members(session_id_) == std::vector{incarnation_};
+    };
+    if (is_finished()) co_return;
+    has_resumed_ = has_resumed;
+    if (!has_given_up_lease_) restart_renewals();
+    while (!is_finished()) co_await view_changed_.wait();
+    has_resumed_.reset();
   }
 
   Task<> leave() override {
@@ -144,6 +158,7 @@ class LeasedMembership final : public Membership {
     *request.mutable_stamp_id() = block::encode_stamp_id(history_.get_id());
     request.set_has_given_up_lease(has_given_up_lease_);
     request.set_is_leaving(is_leaving_);
+    if (has_resumed_) request.set_has_resumed(*has_resumed_);
     request.set_program_version(get_program_version());
     request.set_max_wait_time(period_.get_max_wait_time(lease_.get_remaining_time()).count());
     for (const Incarnation peer : peers_->get_unreachable_peers()) request.add_unreachable_peers(peer);
@@ -189,7 +204,10 @@ class LeasedMembership final : public Membership {
         co_await environment_.runtime.sleep_until(send_time + period_.renewal_interval / 8);
       }
     }
-    if (!is_leaving_) environment_.logger.warn("incarnation {} has been expelled", incarnation_);
+    if (!is_leaving_) {
+      environment_.logger.warn("incarnation {} has {}", incarnation_,
+                               view_.is_lapsed(incarnation_) ? "lapsed" : "been expelled");
+    }
     co_await give_up_lease();
     // The process may join again before it destroys this object.
     withdraw_incarnation();
@@ -203,6 +221,7 @@ class LeasedMembership final : public Membership {
   const std::unique_ptr<LeaderChannel> leader_;
   const Incarnation incarnation_;
   const uint64_t join_id_;
+  const uint64_t session_id_;
   const LeasePeriod period_;
   const Duration margin_;
   LeaseListener* listener_ = nullptr;
@@ -213,6 +232,8 @@ class LeasedMembership final : public Membership {
   block::Lease lease_;
   bool has_given_up_lease_ = false;
   bool is_leaving_ = false;
+  // Set during finish_resumption.
+  std::optional<bool> has_resumed_;
   Condition lease_changed_;
   Event expelled_;
   std::set<Incarnation> stalled_peers_;
@@ -230,12 +251,16 @@ class LeasedMembership final : public Membership {
 }  // namespace
 
 Task<std::unique_ptr<Membership>> join_cluster(Environment environment, rpc::RpcServer& server,
-                                               std::string name, MemberRole role) {
+                                               std::string name, MemberRole role, uint64_t session_id) {
   auto leader = std::make_unique<LeaderChannel>(environment);
-  const Member member{.name = name.substr(0, kMaxMemberNameLength),
-                      .role = role,
-                      .address = server.get_address(),
-                      .join_id = environment.runtime.get_random_number()};
+  const uint64_t join_id = environment.runtime.get_random_number();
+  const Member member{
+      .name = name.substr(0, kMaxMemberNameLength),
+      .role = role,
+      .address = server.get_address(),
+      .join_id = join_id,
+      .session_id = session_id != 0 ? session_id : join_id,
+      .expulsion_timeout = role == MemberRole::kNode ? environment.config.expulsion_timeout : 0s};
   proto::JoinClusterRequest request;
   *request.mutable_member() = encode_member(kNoIncarnation, member);
   while (true) {

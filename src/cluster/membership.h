@@ -33,6 +33,10 @@ class Membership {
   virtual Incarnation get_incarnation() const = 0;
   // Returns Member::join_id.
   virtual uint64_t get_join_id() const = 0;
+  // Of the newest view that a leader with this incarnation's history has sent.
+  virtual StampId get_stamp_id() const = 0;
+  // Returns Member::session_id.
+  virtual uint64_t get_session_id() const = 0;
   // The client whose requests carry this incarnation.
   virtual rpc::RpcClient& get_rpc_client() = 0;
 
@@ -68,6 +72,9 @@ class Membership {
   }
   // Each renewal carries `problem` to the cluster manager, for `gyrefs status`. Empty if there is none.
   void set_problem(std::string problem) { problem_ = std::move(problem); }
+  // Ends the lapses of this incarnation's predecessors, which releases what they have retained. Returns once
+  // that is committed, and never if this incarnation ends first.
+  virtual Task<> finish_resumption(bool has_resumed) = 0;
   // Gives up the lease and asks for expulsion without delay. Returns when that is committed, or after a
   // timeout.
   virtual Task<> leave() = 0;
@@ -137,7 +144,8 @@ Task<Result<Reply>> Membership::call_member(Incarnation target, const Request& r
 // failures of a node (AdmissionControl). Sets the incarnation of `server`, whose address is published, so
 // that it refuses the requests of expelled members. `name` is the name in Config::managers for a manager. A
 // manager's lease never outlasts the cluster manager's own, so it lapses briefly during a failover.
+// `session_id` is the Member::session_id of a lapsed incarnation that the new one tries to continue, or 0.
 Task<std::unique_ptr<Membership>> join_cluster(Environment environment, rpc::RpcServer& server,
-                                               std::string name, MemberRole role);
+                                               std::string name, MemberRole role, uint64_t session_id = 0);
 
 }  // namespace gyrefs::cluster

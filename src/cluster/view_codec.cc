@@ -44,6 +44,9 @@ proto::ClusterMember encode_member(Incarnation incarnation, const Member& member
   message.set_port(member.address.port);
   message.set_state(static_cast<uint32_t>(member.state));
   message.set_join_id(member.join_id);
+  message.set_session_id(member.session_id);
+  message.set_expulsion_timeout(member.expulsion_timeout.count());
+  if (member.expulsion_time) message.set_expulsion_time(member.expulsion_time->count());
   return message;
 }
 
@@ -57,9 +60,15 @@ Result<Member> decode_member(const proto::ClusterMember& message) {
     return make_error(EINVAL, fmt::format("member role {}, state {} or port {} is out of range",
                                           message.role(), message.state(), message.port()));
   }
-  return Member{message.name(), static_cast<MemberRole>(message.role()),
-                Address{message.host(), static_cast<uint16_t>(message.port())},
-                static_cast<MemberState>(message.state()), message.join_id()};
+  return Member{
+      message.name(),
+      static_cast<MemberRole>(message.role()),
+      Address{message.host(), static_cast<uint16_t>(message.port())},
+      static_cast<MemberState>(message.state()),
+      message.join_id(),
+      message.session_id(),
+      Duration(message.expulsion_timeout()),
+      message.has_expulsion_time() ? std::optional(Duration(message.expulsion_time())) : std::nullopt};
 }
 
 proto::ClusterDamage encode_damage_report(const DamageReport& damage) {
@@ -88,6 +97,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
   delta.set_epoch(view.epoch);
   delta.set_leader(view.leader);
   delta.set_has_quotas(view.has_quotas);
+  delta.set_lapse_clock(view.lapse_clock.count());
   delta.set_next_incarnation(view.next_incarnation);
   for (const auto& [incarnation, member] : view.members) {
     const auto previous = base.members.find(incarnation);
@@ -152,6 +162,7 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   view.epoch = delta.epoch();
   view.leader = delta.leader();
   view.has_quotas = delta.has_quotas();
+  view.lapse_clock = Duration(delta.lapse_clock());
   view.next_incarnation = delta.next_incarnation();
   for (auto& [incarnation, member] : changed_members) {
     view.members.insert_or_assign(view.members.end(), incarnation, std::move(member));

@@ -10,25 +10,6 @@
 #include "runtime/backoff.h"
 
 namespace gyrefs::fs {
-namespace {
-
-struct Completion {
-  Event ended;
-  bool is_finished = false;
-};
-
-// Signals the end of a coroutine that holds it, also if that is cancelled before it starts.
-struct SignalEnd {
-  void operator()(Completion* pointer) const { pointer->ended.set(); }
-  std::shared_ptr<Completion> owner;
-};
-
-Task<> run_to_completion(Task<> task, std::unique_ptr<Completion, SignalEnd> completion) {
-  co_await task;
-  completion->is_finished = true;
-}
-
-}  // namespace
 
 Node::Node(const Environment& environment, rpc::RpcServer& server, std::string name, cluster::MemberRole role,
            Service service)
@@ -38,11 +19,14 @@ Node::Node(const Environment& environment, rpc::RpcServer& server, std::string n
       role_(role),
       service_(std::move(service)),
       tasks_(environment.tasks) {
-  for (const char* counter : {"write_count", "token_request_count", "revoke_count", "flush_count",
-                              "metanode_batch_count", "disk_write_bytes", "expulsion_count"}) {
+  for (const char* counter :
+       {"write_count", "token_request_count", "revoke_count", "flush_count", "metanode_batch_count",
+        "disk_write_bytes", "expulsion_count", "lapse_count", "resumption_count"}) {
     environment.metrics.get_counter(counter);
   }
   tasks_.spawn(run_incarnations());
+  if (role == cluster::MemberRole::kNode && environment.config.expulsion_timeout > 0s)
+    tasks_.spawn(run_silence_clock());
 }
 
 void Node::set_kernel_cache_listener(KernelCacheListener* listener) {
@@ -79,26 +63,49 @@ void Node::record_access(InodeId inode) {
     instance_->get_access_recorder().record_access(inode);
 }
 
+Task<Status> Node::release_lock(token::FileLock lock, TimePoint deadline) {
+  if (is_shut_down_ || deadline == TimePoint::max())
+    co_return co_await call(deadline, &FileSystem::release_lock, lock);
+  const auto status = std::make_shared<std::optional<Status>>();
+  const auto release = [lock](FileSystem& file_system) { return file_system.release_lock(lock); };
+  const auto pending =
+      add_call([this, release, status] { return execute(release, *status); }, TimePoint::max());
+  // This task keeps the call in calls_.
+  tasks_.spawn([](std::shared_ptr<Call> kept) -> Task<> { co_await kept->ended.wait(); }(pending));
+  co_await pending->ended.wait_until(deadline);
+  co_return pending->is_finished ? status->value()
+                                 : make_error(EIO, "the unlock timed out, or the node was expelled");
+}
+
 Task<> Node::shut_down() {
   is_shut_down_ = true;
-  instance_changed_.notify_all();
   // Recovery finishes what a handover that times out has left.
   if (instance_ != nullptr) {
-    co_await run_in_instance(instance_->hand_over(), environment_.runtime.get_time() +
-                                                         LeaseTiming(environment_.config).base_period / 2);
+    const auto handover =
+        add_call([this] { return instance_->hand_over(); },
+                 environment_.runtime.get_time() + LeaseTiming(environment_.config).base_period / 2);
+    co_await wait_for_call(*handover);
   }
-  if (instance_ != nullptr)
-    co_await run_in_instance(instance_->get_context().membership.leave(), TimePoint::max());
+  if (instance_ != nullptr) {
+    const auto leave =
+        add_call([this] { return instance_->get_context().membership.leave(); }, TimePoint::max());
+    co_await wait_for_call(*leave);
+  }
   tasks_.cancel();
+  fail_calls();
+  if (const auto lapse = std::exchange(lapse_, std::nullopt))
+    co_await cluster::release_lease(environment_, lapse->holder);
 }
 
 Task<> Node::run_incarnations() {
+  const absl::Cleanup end_calls = [this] { fail_calls(); };
   while (!is_shut_down_) {
     std::vector<DiskId> blocking_disks;
     {
       TaskGroup tasks(&tasks_);
       const Environment environment = environment_.with_tasks(tasks);
-      const auto membership = co_await cluster::join_cluster(environment, server_, name_, role_);
+      const auto membership =
+          co_await cluster::join_cluster(environment, server_, name_, role_, lapse_ ? lapse_->session_id : 0);
       const auto instance = std::make_unique<NodeInstance>(environment, *membership, server_);
       const absl::Cleanup end_incarnation = [&] {
         last_request_lease_end_ =
@@ -106,15 +113,13 @@ Task<> Node::run_incarnations() {
         instance_ = nullptr;
         tasks.cancel();
       };
-      instance_ = instance.get();
-      set_kernel_cache_listener(listener_);
-      set_lease_listener(lease_listener_);
-      set_problem(problem_);
-      instance_changed_.notify_all();
-      if (service_) tasks.spawn(service_(*instance));
+      if (lapse_) {
+        tasks.spawn(resume_session(*instance));
+      } else {
+        start_serving(*instance);
+      }
       co_await membership->wait_until_expelled();
       if (is_shut_down_) co_await environment.runtime.sleep_until(TimePoint::max());
-      environment.logger.warn("incarnation {} was expelled; rejoining", membership->get_incarnation());
       blocking_disks = instance->get_blocking_disks();
       const auto is_dirty = [](const InodeReference& inode) { return !inode->dirty.is_empty(); };
       if (GYREFS_GUARD(expelled_write_replay) &&
@@ -122,27 +127,63 @@ Task<> Node::run_incarnations() {
         ++pending_replay_count_;
         tasks_.spawn(watch_write_replay(membership->get_incarnation()));
       }
+      record_end_of_incarnation(*instance);
     }
-    environment_.count_event("expulsion_count");
     if (listener_ != nullptr) listener_->end_incarnation();
     if (role_ == cluster::MemberRole::kNode)
       co_await wait_for_disk_links(environment_, std::move(blocking_disks));
   }
 }
 
-Task<bool> Node::wait_for_instance(TimePoint deadline) {
-  while (instance_ == nullptr && !is_shut_down_) {
-    if (!co_await instance_changed_.wait_until(deadline)) co_return false;
-  }
-  co_return !is_shut_down_;
+void Node::start_serving(NodeInstance& instance) {
+  instance_ = &instance;
+  if (session_ == kNoIncarnation) session_ = get_incarnation();
+  silence_clock_.restart();
+  set_kernel_cache_listener(listener_);
+  set_lease_listener(lease_listener_);
+  set_problem(problem_);
+  if (service_) instance.get_context().tasks->spawn(service_(instance));
+  for (Call& call : calls_) start_call(call);
 }
 
-Task<bool> Node::run_in_instance(Task<> task, TimePoint deadline) {
-  const auto completion = std::make_shared<Completion>();
-  task.set_call_deadline(deadline);
-  instance_->get_context().tasks->spawn(run_to_completion(std::move(task), {completion.get(), {completion}}));
-  co_await completion->ended.wait_until(deadline);
-  co_return completion->is_finished;
+std::shared_ptr<Node::Call> Node::add_call(std::function<Task<>()> execute, TimePoint deadline) {
+  auto call = std::make_shared<Call>();
+  call->execute = std::move(execute);
+  call->deadline = deadline;
+  calls_.push_back(*call);
+  if (instance_ != nullptr) start_call(*call);
+  return call;
+}
+
+void Node::start_call(Call& call) {
+  call.has_started = true;
+  instance_->get_context().tasks->spawn(run_call(call.shared_from_this()));
+}
+
+Task<> Node::run_call(std::shared_ptr<Call> call) {
+  Task<> task = call->execute();
+  task.set_call_deadline(call->deadline);
+  task.set_context(&call->outcome);
+  co_await task;
+  call->is_finished = true;
+  call->end();
+}
+
+Task<bool> Node::wait_for_call(Call& call) {
+  const absl::Cleanup forget_call = [&] { call.unlink(); };
+  co_await call.ended.wait_until(call.deadline);
+  co_return call.is_finished;
+}
+
+Task<Status> Node::wait_for_result(Call& call) {
+  if (co_await wait_for_call(call)) co_return Status();
+  if (!call.has_started) co_return make_error(EIO, "the node is not a cluster member");
+  co_await wait_for_pending_changes(call.deadline);
+  co_return make_error(EIO, "the operation timed out, or the node was expelled");
+}
+
+void Node::fail_calls() {
+  while (!calls_.empty()) calls_.front().end();
 }
 
 Task<> Node::wait_for_pending_changes(TimePoint deadline) {
@@ -151,7 +192,7 @@ Task<> Node::wait_for_pending_changes(TimePoint deadline) {
     co_await environment_.runtime.sleep_until(std::min(deadline, last_request_lease_end_));
   // A logged write whose report was lost appears with the replay.
   while (pending_replay_count_ > 0 || (is_shut_down_ && GYREFS_GUARD(interrupted_change))) {
-    if (!co_await instance_changed_.wait_until(deadline)) break;
+    if (!co_await replay_finished_.wait_until(deadline)) break;
   }
 }
 
@@ -159,7 +200,7 @@ Task<> Node::wait_for_pending_changes(TimePoint deadline) {
 Task<> Node::watch_write_replay(Incarnation incarnation) {
   co_await cluster::wait_for_recovery(environment_, std::vector(1, incarnation));
   --pending_replay_count_;
-  instance_changed_.notify_all();
+  replay_finished_.notify_all();
 }
 
 FileSystem& Node::get_file_system() { return *instance_; }

@@ -3,7 +3,10 @@
 #include <functional>
 #include <type_traits>
 
+#include "cluster/cluster_view.h"
+#include "fs/change_outcome.h"
 #include "fs/file_system.h"
+#include "fs/silence_clock.h"
 #include "rpc/rpc_server.h"
 
 namespace gyrefs::cluster {
@@ -13,9 +16,11 @@ class LeaseListener;
 namespace gyrefs::fs {
 
 class NodeInstance;
+struct SessionState;
 
 // A file system node for the life of a process. It joins the cluster, and rejoins as a new incarnation after
-// an expulsion.
+// the end of a lease. A session is the series of incarnations from a join to an expulsion: each resumes after
+// the lapse of the previous one, with its handles, claims, locks and calls.
 class Node {
  public:
   // Runs in each incarnation, and is cancelled when that ends.
@@ -28,8 +33,10 @@ class Node {
   void set_lease_listener(cluster::LeaseListener* listener);
   // As in Membership, for this incarnation and all later ones.
   void set_problem(std::string problem);
-  // Returns kNoIncarnation while the node is no member.
+  // Returns kNoIncarnation while no incarnation serves calls.
   Incarnation get_incarnation() const;
+  // Returns the first incarnation of the session, or kNoIncarnation between an expulsion and the next join.
+  Incarnation get_session() const { return session_; }
   // Returns Member::join_id of that incarnation, or 0.
   uint64_t get_join_id() const;
   // Waits until the node has joined and the root directory exists.
@@ -41,18 +48,21 @@ class Node {
   Task<> shut_down();
 
   // Runs operation(FileSystem&), which returns Task<Status> or Task<Result<T>>, in the current incarnation,
-  // and returns its result once the lease is confirmed (I7). Fails with EIO at `deadline`, or if the
-  // incarnation ends first. A change has then taken effect already, or never does (I14).
-  // `operation` may be a lambda coroutine. It may outlive the call, so it captures by value.
+  // and returns its result once the lease is confirmed (I7). Fails with EIO at `deadline`, or if the session
+  // ends first. A change has then taken effect already, or never does (I14).
+  // After a lapse, `operation` runs again, and skips a change that has taken effect. One that has begun
+  // several changes fails instead. It may be a lambda coroutine. It may outlive the call, so it captures by
+  // value.
   template <typename Operation>
   std::invoke_result_t<Operation, FileSystem&> run(Operation operation, TimePoint deadline) {
     using Value = typename std::invoke_result_t<Operation, FileSystem&>::Value;
-    if (!co_await wait_for_instance(deadline)) co_return make_error(EIO, "the node is not a cluster member");
+    if (is_shut_down_) co_return make_error(EIO, "the node is not a cluster member");
     const auto result = std::make_shared<std::optional<Value>>();
-    if (co_await run_in_instance(execute(std::move(operation), result), deadline))
-      co_return std::move(**result);
-    co_await wait_for_pending_changes(deadline);
-    co_return make_error(EIO, "the operation timed out, or the node was expelled");
+    const auto call = add_call(
+        [this, owned_operation = std::move(operation), result] { return execute(owned_operation, *result); },
+        deadline);
+    CO_RETURN_IF_ERROR(co_await wait_for_result(*call));
+    co_return std::move(**result);
   }
   // The deadline is Config::operation_timeout from now.
   template <typename Operation>
@@ -65,22 +75,67 @@ class Node {
     return run([=](FileSystem& file_system) { return (file_system.*method)(arguments...); }, deadline);
   }
 
+  // FileSystem::release_lock, which takes effect after a lapse even if the call has timed out by then.
+  Task<Status> release_lock(token::FileLock lock, TimePoint deadline);
+
  private:
+  // Is in calls_ while it has a caller and no result.
+  struct Call : ListHook, std::enable_shared_from_this<Call> {
+    void end() {
+      unlink();
+      ended.set();
+    }
+
+    std::function<Task<>()> execute;
+    TimePoint deadline;
+    ChangeOutcome outcome;
+    Event ended;
+    bool has_started = false;
+    bool is_finished = false;
+  };
+
+  // The session has lost an incarnation, and has not resumed yet.
+  struct Lapse {
+    std::shared_ptr<const SessionState> state;
+    // cluster::Member::session_id.
+    uint64_t session_id = 0;
+    StampId stamp_id;
+    // The last incarnation that has served calls, and those that have tried to resume. `holder` is the
+    // newest.
+    std::set<Incarnation> incarnations;
+    cluster::LeaseHolder holder;
+  };
+
   template <typename Operation, typename Value>
-  Task<> execute(Operation operation, std::shared_ptr<std::optional<Value>> result) {
-    result->emplace(co_await operation(get_file_system()));
+  Task<> execute(const Operation& operation, std::optional<Value>& result) {
+    result.emplace(co_await operation(get_file_system()));
     co_await confirm_lease();
   }
 
   Task<> run_incarnations();
-  Task<bool> wait_for_instance(TimePoint deadline);
-  // Returns true if `task` finishes before the deadline and the end of the incarnation.
-  Task<bool> run_in_instance(Task<> task, TimePoint deadline);
+  // Makes `instance` the current one, and starts the calls in their order.
+  void start_serving(NodeInstance& instance);
+  std::shared_ptr<Call> add_call(std::function<Task<>()> execute, TimePoint deadline);
+  void start_call(Call& call);
+  static Task<> run_call(std::shared_ptr<Call> call);
+  // Returns true if `call` finishes before its deadline and the end of the session.
+  static Task<bool> wait_for_call(Call& call);
+  Task<Status> wait_for_result(Call& call);
+  void fail_calls();
   // Waits until no change of an earlier incarnation can take effect any more, or until `deadline` (I14).
   Task<> wait_for_pending_changes(TimePoint deadline);
   Task<> watch_write_replay(Incarnation incarnation);
   FileSystem& get_file_system();
   Task<> confirm_lease();
+
+  // node_resumption.cc
+  Task<> run_silence_clock();
+  // Begins or continues a lapse, or ends the session.
+  void record_end_of_incarnation(NodeInstance& instance);
+  bool can_resume(const cluster::ClusterView& view);
+  Task<> resume_session(NodeInstance& instance);
+  // Turns the lapse into an expulsion.
+  void end_session();
 
   Environment environment_;
   rpc::RpcServer& server_;
@@ -91,7 +146,12 @@ class Node {
   cluster::LeaseListener* lease_listener_ = nullptr;
   std::string problem_;
   NodeInstance* instance_ = nullptr;
-  Condition instance_changed_;
+  Incarnation session_ = kNoIncarnation;
+  std::optional<Lapse> lapse_;
+  SilenceClock silence_clock_{environment_};
+  // Oldest first.
+  IntrusiveList<Call> calls_;
+  Condition replay_finished_;
   // Of the incarnations that have ended.
   TimePoint last_request_lease_end_ = TimePoint::min();
   // The expelled incarnations that had dirty writes, and are not known to be recovered.

@@ -2,6 +2,7 @@
 
 #include "block/versioned_store.h"
 #include "cluster/membership.h"
+#include "fs/change_outcome.h"
 #include "fs/metadata_admission.h"
 #include "fs/request_leases.h"
 #include "proto/fs.pb.h"

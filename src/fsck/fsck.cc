@@ -30,7 +30,13 @@ Task<Status> run_as_member(Environment environment, rpc::RpcServer& server, cons
   }
   Result<FsckReport> result;
   Event finished;
-  fs::Node node(environment, server, std::string(repair_log != nullptr ? cluster::kRepairMemberName : "fsck"),
+  // This member has no descriptor or lock that a lapse would have to keep.
+  Config config = environment.config;
+  config.expulsion_timeout = 0s;
+  const Environment member_environment{environment.runtime, environment.tasks,  config,
+                                       environment.metrics, environment.logger, environment.disk_directory};
+  fs::Node node(member_environment, server,
+                std::string(repair_log != nullptr ? cluster::kRepairMemberName : "fsck"),
                 cluster::MemberRole::kNode, [&](fs::NodeInstance& instance) -> Task<> {
                   Task<Result<FsckReport>> task =
                       repair_log != nullptr ? run_repair(instance, *repair_log) : run_check_only(instance);

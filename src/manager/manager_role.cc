@@ -29,6 +29,9 @@ void collect_member_gauges(const cluster::ClusterView& view, GaugeList& gauges) 
   for (const auto& [incarnation, member] : view.members) {
     ++counts.at(static_cast<size_t>(member.role)).at(static_cast<size_t>(member.state));
   }
+  gauges.add("lapsed_members",
+             static_cast<uint64_t>(std::ranges::count_if(
+                 view.members, [](const auto& entry) { return entry.second.is_lapsed(); })));
   for (size_t role = 0; role < counts.size(); ++role) {
     for (size_t state = 0; state < counts[role].size(); ++state) {
       gauges.add(

@@ -34,6 +34,9 @@ Task<> Recovery::dispatch_members() {
     for (const auto& [incarnation, member] : view.members) {
       if (member.state < cluster::MemberState::kFenced) continue;
       fence_epochs_.try_emplace(incarnation, view.epoch);
+      // The logs show a successor which changes have taken effect.
+      if (member.state == cluster::MemberState::kRecovered && member.is_lapsed() && GYREFS_GUARD(lapsed_logs))
+        continue;
       if (std::exchange(dispatched_states_[incarnation], member.state) != member.state) {
         members_by_state[member.state].push_back(incarnation);
       }

@@ -13,6 +13,9 @@ namespace gyrefs::inline runtime {
 
 class Runtime;
 
+// The base class of the state that a call shares with all coroutines that it awaits.
+struct TaskContext {};
+
 namespace internal {
 
 struct PromiseBase {
@@ -30,6 +33,7 @@ struct PromiseBase {
   Runtime* runtime = nullptr;
   std::coroutine_handle<> caller;
   std::optional<TimePoint> call_deadline;
+  TaskContext* context = nullptr;
   bool may_wait_for_resources = true;
 };
 
@@ -79,6 +83,8 @@ class [[nodiscard]] Task {
   // Sets the result of GetCallDeadline in this Task and in those that it awaits, but not in those that it
   // spawns. It starts no timer.
   void set_call_deadline(TimePoint deadline) { handle_.promise().call_deadline = deadline; }
+  // The same for GetTaskContext. `context` must outlive this Task.
+  void set_context(TaskContext* context) { handle_.promise().context = context; }
   // Makes MayWaitForResources yield false in this Task and in those that it awaits.
   Task forbid_resource_waits() && {
     handle_.promise().may_wait_for_resources = false;
@@ -90,6 +96,7 @@ class [[nodiscard]] Task {
   std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> caller) noexcept {
     if constexpr (std::is_base_of_v<internal::PromiseBase, Promise>) {
       if (caller.promise().call_deadline) handle_.promise().call_deadline = caller.promise().call_deadline;
+      if (caller.promise().context != nullptr) handle_.promise().context = caller.promise().context;
       handle_.promise().may_wait_for_resources &= caller.promise().may_wait_for_resources;
     }
     handle_.promise().caller = caller;
@@ -118,6 +125,22 @@ class GetCallDeadline {
 
  private:
   TimePoint deadline_;
+};
+
+// co_await yields the argument of Task::set_context, which must be a Context, or null. It does not suspend.
+template <typename Context>
+class GetTaskContext {
+ public:
+  bool await_ready() const noexcept { return false; }
+  template <typename Promise>
+  bool await_suspend(std::coroutine_handle<Promise> caller) noexcept {
+    context_ = static_cast<Context*>(caller.promise().context);
+    return false;
+  }
+  Context* await_resume() const noexcept { return context_; }
+
+ private:
+  Context* context_ = nullptr;
 };
 
 // co_await yields false within a Task of forbid_resource_waits, without a suspension. A function that waits

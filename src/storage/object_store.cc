@@ -281,7 +281,8 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
   cleanup_set_.insert(transaction.cleanup_ids_.begin(), transaction.cleanup_ids_.end());
   transaction.usage_changes_.serialize(*record.mutable_usage_changes());
   usage_totals_.add(transaction.usage_changes_);
-  append_record(record);
+  const LogPosition position = append_record(record);
+  if (transaction.position_listener_) transaction.position_listener_(position);
   if (std::ranges::any_of(prepared_changes, &PreparedChange::is_deferred)) request_checkpoints();
   co_return Status();
 }

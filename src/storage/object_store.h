@@ -115,6 +115,10 @@ class Transaction {
   void request_cleanup(ObjectId id);
   // These are added to the store's usage totals.
   UsageTable& get_usage_changes() { return usage_changes_; }
+  // `listener` is called when the transaction enters the log.
+  void set_position_listener(std::function<void(LogPosition)> listener) {
+    position_listener_ = std::move(listener);
+  }
 
  private:
   friend class ObjectStore;
@@ -129,6 +133,7 @@ class Transaction {
   std::map<ObjectId, Change> changes_;
   std::vector<ObjectId> cleanup_ids_;
   UsageTable usage_changes_;
+  std::function<void(LogPosition)> position_listener_;
   Status status_;
 };
 

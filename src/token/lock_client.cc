@@ -93,6 +93,48 @@ class LockClient::Implementation : ShardClient::Handler {
     co_return is_complete ? Status() : make_error(ENOLCK, "the lock server has not kept the lock");
   }
 
+  // An unfinished reclaim starts again.
+  std::vector<HeldLocks> list_held_locks() const {
+    std::vector<HeldLocks> locks;
+    for (const auto& [key, owner] : owners_) {
+      if (owner.held.is_empty() || reclaiming_owners_.contains(key)) continue;
+      const auto [inode, family, owner_id] = key;
+      locks.push_back({{.inode = inode,
+                        .family = family,
+                        .owner = owner_id,
+                        .process_id = owner.process_id,
+                        .process_key = owner.process_key,
+                        .is_closed = owner.is_closed},
+                       owner.held});
+    }
+    return locks;
+  }
+
+  Task<> inherit_locks(std::vector<HeldLocks> locks) {
+    for (auto& [lock, ranges] : locks) {
+      Owner& owner = owners_[get_owner_key(lock)];
+      owner.held = std::move(ranges);
+      owner.process_id = lock.process_id;
+      owner.process_key = lock.process_key;
+      owner.is_description_lock = lock.is_closed != nullptr;
+      owner.is_closed = lock.is_closed;
+      owner.held.send_claims(shards_, make_message(MessageType::kClaim, lock));
+    }
+    if (!locks.empty() && GYREFS_GUARD(inherited_lock_claim)) co_await wait_for_servers(0);
+  }
+
+  Task<> wait_for_servers(Epoch epoch) {
+    std::vector<Task<TokenMessage>> barriers;
+    std::set<size_t> shard_indexes;
+    // The inode of a message selects its shard.
+    for (InodeId inode = 0; shard_indexes.size() < shards_.get_shard_count(); ++inode) {
+      if (!shard_indexes.insert(shards_.get_shard_index(inode)).second) continue;
+      barriers.push_back(
+          calls_.call({.type = MessageType::kViewBarrier, .inode = inode, .shard_epoch = epoch}));
+    }
+    co_await collect_all(environment_.runtime, std::move(barriers));
+  }
+
   Task<std::optional<FileLock>> find_conflict(FileLock lock) {
     const TokenMessage answer = co_await calls_.call(make_message(MessageType::kFindConflict, lock));
     if (answer.mode == TokenMode::kNone) co_return std::nullopt;
@@ -284,6 +326,14 @@ Task<Status> LockClient::reclaim_locks(FileLock lock, const ModeRanges& ranges,
                                        std::set<Incarnation> incarnations) {
   return implementation_->reclaim_locks(std::move(lock), ranges, std::move(incarnations));
 }
+
+std::vector<HeldLocks> LockClient::list_held_locks() const { return implementation_->list_held_locks(); }
+
+Task<> LockClient::inherit_locks(std::vector<HeldLocks> locks) {
+  return implementation_->inherit_locks(std::move(locks));
+}
+
+Task<> LockClient::wait_for_servers(Epoch epoch) { return implementation_->wait_for_servers(epoch); }
 
 Task<std::optional<FileLock>> LockClient::find_conflict(FileLock lock) {
   return implementation_->find_conflict(lock);

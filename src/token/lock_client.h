@@ -6,11 +6,10 @@
 
 #include "base/range.h"
 #include "cluster/membership.h"
+#include "token/mode_ranges.h"
 #include "token/token.h"
 
 namespace gyrefs::token {
-
-class ModeRanges;
 
 struct FileLock {
   InodeId inode = 0;
@@ -31,9 +30,15 @@ struct FileLock {
   std::function<void()> handle_removal = nullptr;
 };
 
+// All locks of one owner on one file. `lock` identifies them.
+struct HeldLocks {
+  FileLock lock;
+  ModeRanges ranges;
+};
+
 // Cluster-wide advisory locks, kept by the token servers. They survive a token server failover, and are
-// released when their node reaches MemberState::kRecovered. Calls wait during recovery and do not fail for
-// it. Every member must have a LockClient, because a new token server waits for its report.
+// released when their node reaches MemberState::kRecovered, and is not lapsed. Calls wait during recovery and
+// do not fail for it. Every member must have a LockClient, because a new token server waits for its report.
 class LockClient {
  public:
   static constexpr Duration kCancellationTimeout = 1s;
@@ -55,6 +60,11 @@ class LockClient {
   // Fails with ENOLCK, and then holds none of them, unless the server knows that no other owner has got or
   // tested one since. It must precede the owner's other requests in this incarnation, which wait for it.
   Task<Status> reclaim_locks(FileLock lock, const ModeRanges& ranges, std::set<Incarnation> incarnations);
+  std::vector<HeldLocks> list_held_locks() const;
+  // Takes over `locks`, which lapsed predecessors must hold until this returns. Precedes all requests.
+  Task<> inherit_locks(std::vector<HeldLocks> locks);
+  // Returns once every server has applied the view of `epoch`, and all earlier messages of this client.
+  Task<> wait_for_servers(Epoch epoch);
   // Returns a lock of another owner that conflicts with `lock`. Its process_id is 0 if it is on another node.
   Task<std::optional<FileLock>> find_conflict(FileLock lock);
   // True if the owner holds or has requested any lock on the inode. Lets close skip the message.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/guard.h"
 #include "token/range_table.h"
 #include "token/revocable_locks.h"
 #include "token/shard_server.h"
@@ -61,6 +62,8 @@ class LockService : ShardServer::Handler {
   cluster::MemberState get_release_state(TokenKind) const override {
     return cluster::MemberState::kRecovered;
   }
+  bool is_kept_during_lapse(TokenKind) const override { return GYREFS_GUARD(lapsed_lock); }
+  bool waits_for_lapses() const override { return GYREFS_GUARD(lapsed_lock_rebuild); }
 
   void add_request(File& file, Incarnation client, const TokenMessage& request);
   // Answers a kFindConflict, or a kAcquire that does not wait. `checked_holder` is known to be open.

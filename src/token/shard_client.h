@@ -22,6 +22,7 @@ class ShardClient {
 
   // Returns the sequence number of the message in the stream to the shard's server.
   uint64_t send(TokenMessage message);
+  size_t get_shard_count() const { return shards_.size(); }
   size_t get_shard_index(InodeId inode) const { return token::get_shard_index(inode, shards_.size()); }
 
  private:

@@ -42,7 +42,14 @@ void ShardServer::send_grant(Incarnation client, const TokenMessage& request, Ra
 
 bool ShardServer::is_released(Incarnation client, TokenKind kind) const {
   if (!GYREFS_GUARD(dead_token_retention)) return !is_active(client);
-  return membership_.get_view().get_state(client) >= handler_.get_release_state(kind);
+  const cluster::ClusterView& view = membership_.get_view();
+  return view.get_state(client) >= handler_.get_release_state(kind) &&
+         !(view.is_lapsed(client) && handler_.is_kept_during_lapse(kind));
+}
+
+bool ShardServer::has_unreported_lapse(InodeId inode) const {
+  return std::ranges::any_of(shards_[get_shard_index(inode, shards_.size())].unreported_members,
+                             [this](Incarnation member) { return membership_.get_view().is_lapsed(member); });
 }
 
 std::vector<WaiterDescription> ShardServer::list_deferred_requests() const {
@@ -78,6 +85,8 @@ Task<> ShardServer::watch_view() {
       if (is_local && !shards_[index].is_assigned) start_rebuild(index);
       advance_rebuild(shards_[index]);
     }
+    handled_epoch_ = membership_.get_view().epoch;
+    answer_view_barriers();
     co_await membership_.get_view_condition().wait();
   }
 }
@@ -99,7 +108,9 @@ void ShardServer::advance_rebuild(Shard& shard) {
   if (!shard.is_assigned) return;
   cluster::MemberState state = cluster::MemberState::kRecovered;
   for (const Incarnation member : shard.unreported_members) {
-    const cluster::MemberState member_state = membership_.get_view().get_state(member);
+    const bool is_awaited = membership_.get_view().is_lapsed(member) && handler_.waits_for_lapses();
+    const cluster::MemberState member_state =
+        is_awaited ? cluster::MemberState::kExpelled : membership_.get_view().get_state(member);
     if (member_state != cluster::MemberState::kActive && !GYREFS_GUARD(rebuild_gate)) continue;
     state = std::min(state, member_state);
     if (state == cluster::MemberState::kActive) break;
@@ -107,7 +118,8 @@ void ShardServer::advance_rebuild(Shard& shard) {
   if (std::exchange(shard.rebuild_state, state) == state) return;
   if (state == cluster::MemberState::kRecovered) {
     std::erase_if(shard.unreported_members, [&](Incarnation member) {
-      return membership_.get_view().get_state(member) == cluster::MemberState::kRecovered;
+      const cluster::ClusterView& view = membership_.get_view();
+      return view.get_state(member) == cluster::MemberState::kRecovered && !view.is_lapsed(member);
     });
   } else {
     environment_.count_event("probe_token_rebuild_waits_for_recovery");
@@ -124,7 +136,20 @@ bool ShardServer::can_serve(const Shard& shard, const TokenMessage& request) con
   return shard.rebuild_state >= handler_.get_release_state(request.kind);
 }
 
+void ShardServer::answer_view_barriers() {
+  std::erase_if(view_barriers_, [this](const auto& barrier) {
+    const auto& [client, request] = barrier;
+    if (handled_epoch_ < request.shard_epoch) return !is_active(client);
+    send(client, request.make_reply(MessageType::kDeny));
+    return true;
+  });
+}
+
 void ShardServer::receive_message(Incarnation client, const TokenMessage& message) {
+  if (message.type == MessageType::kViewBarrier) {
+    view_barriers_.emplace_back(client, message);
+    return answer_view_barriers();
+  }
   if (message.type == MessageType::kSynchronized) {
     if (message.shard_index >= shards_.size()) return;
     shards_[message.shard_index].unreported_members.erase(client);

@@ -20,6 +20,10 @@ class ShardServer {
     virtual void handle_view_change() = 0;
     // Returns the state in which a dead member loses its tokens of `kind`, or its locks.
     virtual cluster::MemberState get_release_state(TokenKind kind) const = 0;
+    // True if a member that has reached that state keeps them while it is lapsed.
+    virtual bool is_kept_during_lapse(TokenKind kind) const = 0;
+    // True if every request waits for the end of a lapse whose member has not reported.
+    virtual bool waits_for_lapses() const = 0;
   };
 
   ShardServer(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
@@ -30,6 +34,8 @@ class ShardServer {
   bool is_active(Incarnation client) const { return streams_.is_active(client); }
   // True if `client` is dead and its recovery has reached the release of `kind` (I12).
   bool is_released(Incarnation client, TokenKind kind) const;
+  // True if a lapsed member may have tokens or locks of `inode` that this server does not know.
+  bool has_unreported_lapse(InodeId inode) const;
   std::vector<WaiterDescription> list_deferred_requests() const;
   // Returns the number of token shards for which this server knows every token of `client`.
   size_t count_reported_shards(Incarnation client) const;
@@ -53,12 +59,16 @@ class ShardServer {
   void start_rebuild(uint32_t shard_index);
   void advance_rebuild(Shard& shard);
   bool can_serve(const Shard& shard, const TokenMessage& request) const;
+  void answer_view_barriers();
   void receive_message(Incarnation client, const TokenMessage& message);
 
   Environment environment_;
   cluster::Membership& membership_;
   Handler& handler_;
   std::vector<Shard> shards_;
+  std::list<std::pair<Incarnation, TokenMessage>> view_barriers_;
+  // Of the last view that the handler has applied.
+  Epoch handled_epoch_ = 0;
   MessageStreams streams_;
   TaskGroup tasks_;
 };

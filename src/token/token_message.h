@@ -23,6 +23,7 @@ enum class MessageType : uint8_t {
   kListHolders,   // Answered with kHolders: those with at least `mode` above `range.begin`.
   kFindConflict,  // Answered with kConflict.
   kBarrier,       // Answered with kDeny, which shows that earlier releases have taken effect.
+  kViewBarrier,   // Answered with kDeny once the server has the view of `shard_epoch`, also during a rebuild.
 
   // From a server.
   kSynchronize,  // The sender serves `shard_index` since `shard_epoch`.

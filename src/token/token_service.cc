@@ -54,6 +54,11 @@ std::set<InodeId> TokenService::list_writable_inodes(Incarnation holder) const {
 void TokenService::handle_message(Incarnation client, const TokenMessage& message) {
   if (message.type == MessageType::kStillWaiting) {
     waiting_holders_.insert(client);
+  } else if (message.type == MessageType::kAcquire && message.policy == AcquirePolicy::kIfUnpinned &&
+             is_kept_during_lapse(message.kind) && shards_.has_unreported_lapse(message.inode) &&
+             GYREFS_GUARD(lapsed_open_token_rebuild)) {
+    // The lapsed node may have the file open. The cleaner repeats its request.
+    shards_.send(client, message.make_reply(MessageType::kDeny));
   } else {
     update_queue(message.get_key(), [&](TokenQueue& queue) { queue.handle_message(client, message); });
   }
@@ -69,6 +74,10 @@ void TokenService::handle_view_change() {
 cluster::MemberState TokenService::get_release_state(TokenKind kind) const {
   const bool needs_write_replay = kind == TokenKind::kData || kind == TokenKind::kOpen;
   return needs_write_replay ? cluster::MemberState::kRecovered : cluster::MemberState::kMetadataReplayed;
+}
+
+bool TokenService::is_kept_during_lapse(TokenKind kind) const {
+  return kind == TokenKind::kOpen && GYREFS_GUARD(lapsed_open_token);
 }
 
 void TokenService::release_dead_holders() {

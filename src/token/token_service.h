@@ -20,6 +20,8 @@ class TokenService : ShardServer::Handler {
   void handle_message(Incarnation client, const TokenMessage& message) override;
   void handle_view_change() override;
   cluster::MemberState get_release_state(TokenKind kind) const override;
+  bool is_kept_during_lapse(TokenKind kind) const override;
+  bool waits_for_lapses() const override { return false; }
 
   void release_dead_holders();
   // Runs `update` on the queue of `key`, which is created and deleted as needed.

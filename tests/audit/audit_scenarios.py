@@ -43,6 +43,9 @@ KERNEL_NAME_WORKLOADS = [KernelClient.claim_task, KernelClient.move_directory,
 
 SCENARIOS = {
     "default": Scenario(DEFAULT_WORKLOADS),
+    "lapses": Scenario(DEFAULT_WORKLOADS, settings={"expulsion_timeout": "30s"}),
+    "lapses-kernel-data": Scenario(KERNEL_DATA_WORKLOADS, settings={"expulsion_timeout": "30s"}),
+    "lapses-kernel-names": Scenario(KERNEL_NAME_WORKLOADS, settings={"expulsion_timeout": "30s"}),
     "no-io-uring": Scenario(DEFAULT_WORKLOADS, disks_have_io_uring=False),
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
     "marker-default": Scenario(DEFAULT_WORKLOADS, settings={"use_size_marker": True}),

@@ -19,6 +19,9 @@ add_test(NAME simulation_with_quotas COMMAND simulate --seed 9500 --seeds 60 --q
 add_test(NAME simulation_of_100_nodes_with_a_quota COMMAND simulate --quota-nodes 100)
 add_test(NAME simulation_with_disk_changes COMMAND simulate --seed 7000 --seeds 40 --change-disks)
 add_test(NAME simulation_with_idle_locks COMMAND simulate --seed 7500 --seeds 100 --idle-locks --delays)
+add_test(NAME simulation_with_lapses COMMAND simulate --seed 10000 --seeds 100 --lapses --idle-locks)
+add_test(NAME simulation_with_lapses_and_timeouts
+         COMMAND simulate --seed 10500 --seeds 50 --lapses --timeouts --delays)
 add_test(NAME simulation_with_wide_stripes COMMAND simulate --seed 8000 --seeds 24 --wide-stripes)
 add_test(NAME simulation_with_full_disks_and_a_slow_disk
          COMMAND simulate --seed 9000 --seeds 12 --fill-metadata --lasting-slow-disk)

@@ -54,6 +54,34 @@ FaultInjector::FaultInjector(Simulator& simulator, SimulatedCluster& cluster,
   }
 }
 
+void FaultInjector::add_lease_faults() {
+  faults_.insert(faults_.end(), faults_.size(), &FaultInjector::interrupt_leases);
+}
+
+void FaultInjector::interrupt_leases() {
+  const Duration lease = simulator_.get_config().lease_duration;
+  const Duration duration = simulator_.get_random_duration(lease, 3 * lease);
+  const std::vector<SimulatedProcess*> victims =
+      simulator_.get_random_bool(0.2) ? nodes_ : std::vector{pick(nodes_)};
+  for (SimulatedProcess* node : victims) {
+    if (simulator_.get_random_bool(0.3)) {
+      pause(*node, duration);
+      continue;
+    }
+    // Lost replies leave changes that have taken effect in doubt.
+    const bool loses_requests = simulator_.get_random_bool(0.5);
+    const std::string& first = node->get_host();
+    log(fmt::format("isolate {}{}", first, loses_requests ? "" : " from replies"));
+    for (const auto& process : simulator_.get_processes()) {
+      const std::string second = process->get_host();
+      if (second == first) continue;
+      simulator_.get_network().partition_one_way(second, first);
+      if (loses_requests) simulator_.get_network().partition_one_way(first, second);
+      schedule_end(duration, [=, this] { simulator_.get_network().heal(first, second); });
+    }
+  }
+}
+
 void FaultInjector::inject_fault() { (this->*pick(faults_))(); }
 
 std::set<std::string> FaultInjector::inject_lasting_fault() {

@@ -11,6 +11,8 @@ class FaultInjector {
 
   // Starts one fault, and schedules its end.
   void inject_fault();
+  // Half of the later faults pause or isolate one node or all nodes for one to three lease periods.
+  void add_lease_faults();
   // Kills, pauses or partitions one process, stalls its disk or restarts it repeatedly, until heal. Returns
   // the hosts that need not make progress: that process, and the nodes that have lost their link to it if it
   // is the leader and at least half of the nodes still reach it.
@@ -36,6 +38,7 @@ class FaultInjector {
   void crash_process();
   void crash_many_processes();
   void pause_process();
+  void interrupt_leases();
   void pause(SimulatedProcess& process, Duration duration);
   // Returns the nodes that lose their link to `process`.
   std::set<std::string> partition(SimulatedProcess& process, Duration duration);

@@ -61,7 +61,7 @@ class FileWorkload final : public Workload {
     co_await read_range(client, file, {0, last_size_ + span_ + 64});
   }
 
-  void observe_view(const cluster::ClusterView& view) override {
+  void end_recovered_calls(const cluster::ClusterView& view) override {
     end_calls([&](Incarnation caller) { return view.get_state(caller) == cluster::MemberState::kRecovered; });
   }
 
@@ -113,7 +113,7 @@ class FileWorkload final : public Workload {
     std::optional<size_t> index;
     const fs::SizeVersion announced = sizes_.get_announced_version();
     auto result = co_await client.call(operation, [&](Incarnation incarnation) {
-      index = times_.begin_change(kind);
+      if (!index) index = times_.begin_change(kind);
       changes_in_doubt_[*index] = incarnation;
       on_start(incarnation);
     });

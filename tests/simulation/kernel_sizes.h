@@ -33,6 +33,9 @@ class KernelSizes : public fs::KernelCacheListener {
   void start_directory_check() override {}
   Task<> update_permissions(InodeId, uint64_t, fs::Permissions) override { co_return; }
   void end_incarnation() override { suspended_inodes_.clear(); }
+  void end_session(const std::set<Incarnation>&) override {
+    if (on_session_end) on_session_end();
+  }
   Task<> suspend_size(InodeId inode) override {
     suspended_inodes_.emplace(inode, std::make_shared<Event>());
     co_return;
@@ -62,6 +65,8 @@ class KernelSizes : public fs::KernelCacheListener {
         simulator_.get_random_duration(1us, simulator_.get_random_bool(0.1) ? 5ms : 50us));
     record_size(inode, generation, size);
   }
+
+  std::function<void()> on_session_end;
 
  private:
   Simulator& simulator_;

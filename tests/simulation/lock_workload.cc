@@ -28,6 +28,7 @@ class LockWorkload final : public Workload {
     Event* blocking = client.get_random_below(2) == 0 ? &unset_cancellation_ : nullptr;
     const auto set_lock = [&](fs::FileSystem& fs) { return fs.set_lock(file, lock, blocking); };
     const Status status = co_await client.call(set_lock);
+    const Incarnation holder = client.node.get_incarnation();
     if (status.ok()) co_await hold_lock(client, file.incarnation, lock);
     token::FileLock unlock = lock;
     unlock.mode = token::TokenMode::kNone;
@@ -36,8 +37,7 @@ class LockWorkload final : public Workload {
     if (!has_error(status, EAGAIN) && incarnation == client.current_incarnation)
       (co_await client.node.call(TimePoint::max(), &fs::FileSystem::set_lock, file, unlock, nullptr))
           .IgnoreError();
-    if (status.ok() && incarnation != client.current_incarnation)
-      co_await reclaim_lock(client, incarnation, lock);
+    if (status.ok() && incarnation != client.current_incarnation) co_await reclaim_lock(client, holder, lock);
     grants_.erase(lock.owner);
   }
 
@@ -53,7 +53,9 @@ class LockWorkload final : public Workload {
     bool has_later_conflict = false;
   };
 
-  Task<> hold_lock(Client& client, Incarnation incarnation, token::FileLock lock) {
+  Task<> hold_lock(Client& client, Incarnation session, token::FileLock lock) {
+    const Incarnation incarnation =
+        client.node.get_session() == session ? client.node.get_incarnation() : kNoIncarnation;
     grants_.erase(lock.owner);
     for (auto& [owner, grant] : grants_) {
       if (!is_active(incarnation) || !grant.lock.range.overlaps(lock.range) ||
@@ -66,6 +68,11 @@ class LockWorkload final : public Workload {
     }
     grants_[lock.owner] = {lock, incarnation};
     co_await client.runtime.sleep_for(hold_unit_ * client.get_random_below(100));
+    // The holder's calls continue after a lapse, so no other node may have got the lock during it.
+    if (grants_.at(lock.owner).has_later_conflict && client.node.get_session() == session &&
+        (co_await client.node.call(TimePoint::max(), &fs::FileSystem::get_attributes, inode_)).ok() &&
+        client.node.get_session() == session)
+      client.report_violation("a call has succeeded under a lock that another owner has got");
     grants_.at(lock.owner).incarnation = kNoIncarnation;
   }
 
@@ -75,7 +82,9 @@ class LockWorkload final : public Workload {
     token::ModeRanges ranges;
     ranges.raise_mode(lock.range, lock.mode);
     std::set<Incarnation> incarnations{incarnation};
+    Incarnation session = kNoIncarnation;
     const auto reclaim = [&](fs::FileSystem& file_system) {
+      session = client.node.get_session();
       const std::set<Incarnation> previous_incarnations = incarnations;
       incarnations.insert(incarnation = client.node.get_incarnation());
       return file_system.reclaim_locks(lock, ranges, previous_incarnations);
@@ -86,7 +95,7 @@ class LockWorkload final : public Workload {
     if (!status.ok()) co_return;
     if (grants_.at(lock.owner).has_later_conflict && is_active(incarnation))
       client.report_violation("a lock was reclaimed after the grant of a conflicting one");
-    co_await hold_lock(client, incarnation, lock);
+    co_await hold_lock(client, session, lock);
     (co_await client.node.call(TimePoint::max(), &fs::FileSystem::release_lock, lock)).IgnoreError();
   }
 

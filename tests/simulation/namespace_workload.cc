@@ -65,7 +65,7 @@ class NamespaceWorkload final : public Workload {
     }
   }
 
-  void observe_view(const cluster::ClusterView& view) override { history_.observe_view(view); }
+  void end_recovered_calls(const cluster::ClusterView& view) override { history_.observe_view(view); }
   void fail_calls(Incarnation incarnation) override {
     history_.end_calls(std::bind_front(std::equal_to(), incarnation));
   }
@@ -89,8 +89,13 @@ class NamespaceWorkload final : public Workload {
   Task<> modify(Client& client, std::string description, Operation operation, Change change) {
     const auto id = history_.begin(client.name + " " + description);
     const auto succeeds = [change](NamespaceModel& model) { return change(model).empty(); };
-    const int error_number = get_normalized_error(get_status(co_await client.call(
-        operation, [&](Incarnation incarnation) { history_.mark_in_doubt(id, incarnation, succeeds); })));
+    Status status;
+    // A mount repeats the call with a new permit after a lapse.
+    do {
+      status = get_status(co_await client.call(
+          operation, [&](Incarnation incarnation) { history_.mark_in_doubt(id, incarnation, succeeds); }));
+    } while (has_error(status, ClusterError::kMissingMovePermit));
+    const int error_number = get_normalized_error(status);
     if (error_number == 0) {
       history_.finish(id, succeeds, false, "ok");
     } else if (error_number == ENOSPC) {

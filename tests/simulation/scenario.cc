@@ -81,6 +81,11 @@ class Scenario {
     config.append_group_size = pick({2U, 32U});
     config.use_size_marker = options_.seed % 5 == 2;
     config.resident_metadata_size = pick({uint64_t{512}, 4 * kKiB, 64 * kKiB, 1 * kGiB});
+    if (options_.has_lapses) {
+      config.expulsion_timeout = pick<Duration>({7s, 12s, 30s, 30s});
+      // If most nodes are dead, their locks stay held for the sum of both timeouts.
+      config.operation_timeout = std::min<Duration>(config.operation_timeout, 20s);
+    }
     fills_disks_ = simulator_.get_random_bool(0.03);
     options_.fills_metadata |= options_.seed % 16 == 0;
     uint64_t disk_size = fills_disks_ || options_.fills_metadata ? 32 * kMiB : 128 * kMiB;
@@ -109,6 +114,7 @@ class Scenario {
 
     if (options_.has_delays) simulator_.enable_random_delays();
     FaultInjector faults(simulator_, cluster_, nodes_);
+    if (options_.has_lapses) faults.add_lease_faults();
     if (!options_.has_faults) faults.heal();
     if (options_.has_lasting_slow_disk ||
         (options_.has_faults && !options_.changes_disks && simulator_.get_random_bool(0.15))) {
@@ -203,17 +209,27 @@ class Scenario {
   Task<> run_node(SimulatedProcess& process) {
     const Environment environment = process.get_environment();
     const auto server = create_server(process);
-    Incarnation incarnation = kNoIncarnation;
+    Incarnation session = kNoIncarnation;
+    std::vector<Incarnation> incarnations;
     cluster::LeaseHolder lease_holder;
     KernelSizes kernel(simulator_, process);
     fs::Node node(environment, *server, process.get_host(), cluster::MemberRole::kNode,
                   [&](fs::NodeInstance& instance) {
                     const cluster::Membership& membership = instance.get_context().membership;
                     lease_holder = {membership.get_incarnation(), membership.get_join_id()};
-                    return observe_incarnation(instance, incarnation);
+                    session = node.get_session();
+                    incarnations.push_back(membership.get_incarnation());
+                    return observe_incarnation(instance);
                   });
+    kernel.on_session_end = [&] {
+      session = kNoIncarnation;
+      schedule_call_failures(std::exchange(incarnations, {}));
+    };
     node.set_kernel_cache_listener(&kernel);
-    const absl::Cleanup report_exit = [&] { schedule_lease_release(lease_holder); };
+    const absl::Cleanup report_exit = [&] {
+      schedule_lease_release(lease_holder);
+      schedule_call_failures(incarnations);
+    };
     co_await node.wait_until_ready();
     std::deque<Client> clients;
     for (uint64_t count = nodes_.size() > 3 ? 1 : 2; count > 0; --count) {
@@ -222,7 +238,7 @@ class Scenario {
                          node,
                          kernel,
                          fmt::format("{}.{}", process.get_host(), count),
-                         incarnation,
+                         session,
                          violations_,
                          {},
                          {}});
@@ -282,27 +298,31 @@ class Scenario {
 
   // The mount's supervisor fails the calls of a dead daemon once their request leases have ended, and the
   // leader shows its incarnation as recovered. No run reaches operation_timeout.
-  void schedule_call_failures(Incarnation incarnation) {
+  void schedule_call_failures(std::vector<Incarnation> incarnations) {
     simulator_.schedule_after(
         add_drift_margin(LeaseTiming(simulator_.get_config()).request),
-        [this, incarnation] { simulator_.get_driver().spawn(fail_calls_after_recovery(incarnation)); });
+        [this, incarnations] { simulator_.get_driver().spawn(fail_calls_after_recovery(incarnations)); });
   }
 
-  Task<> fail_calls_after_recovery(Incarnation incarnation) {
-    co_await cluster::wait_for_recovery(simulator_.get_environment(), std::vector(1, incarnation));
-    for (const auto& workload : workloads_) workload->fail_calls(incarnation);
+  Task<> fail_calls_after_recovery(std::vector<Incarnation> incarnations) {
+    if (incarnations.empty()) co_return;
+    co_await cluster::wait_for_recovery(simulator_.get_environment(), incarnations);
+    for (const Incarnation incarnation : incarnations) {
+      for (const auto& workload : workloads_) workload->fail_calls(incarnation);
+    }
   }
 
-  Task<> observe_incarnation(fs::NodeInstance& instance, Incarnation& incarnation) {
+  Task<> observe_incarnation(fs::NodeInstance& instance) {
     cluster::Membership& membership = instance.get_context().membership;
-    incarnation = membership.get_incarnation();
+    const Incarnation incarnation = membership.get_incarnation();
     token_checker_.add_instance(instance);
-    const absl::Cleanup forget_incarnation = [&] {
-      token_checker_.remove_instance(incarnation);
-      schedule_call_failures(std::exchange(incarnation, kNoIncarnation));
-    };
+    const absl::Cleanup forget_incarnation = [&] { token_checker_.remove_instance(incarnation); };
     while (true) {
-      for (const auto& workload : workloads_) workload->observe_view(membership.get_view());
+      for (const auto& workload : workloads_) {
+        workload->observe_view(membership.get_view());
+        // A successor repeats the calls of a lapsed incarnation.
+        if (!options_.has_lapses) workload->end_recovered_calls(membership.get_view());
+      }
       for (const auto& [id, member] : membership.get_view().members) {
         recovery_step_count_ += member.state == cluster::MemberState::kActive ? 0 : 1;
       }

@@ -23,6 +23,8 @@ struct ScenarioOptions {
   // The only fault of every seed is a slow disk that does not recover.
   bool has_lasting_slow_disk = false;
   bool has_idle_lock_holders = false;
+  // Nodes resume after the end of a lease, which more faults cause. Otherwise expulsion_timeout is 0.
+  bool has_lapses = false;
   // Selects clusters with several stripe classes, and adds writes that are large enough for each.
   bool has_wide_stripes = false;
   bool has_quotas = false;

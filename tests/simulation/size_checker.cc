@@ -7,13 +7,21 @@ Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, fs::OpenMode 
   if (client.kernel.is_suspended(inode) && ++suspended_call_count_ % 4 == 0)
     client.kernel.request_exact_size(inode);
   fs::FileHandle& file = client.files[inode];
-  if (file.incarnation != kNoIncarnation && file.incarnation == client.current_incarnation) co_return true;
+  if (file.incarnation != kNoIncarnation && file.incarnation == client.current_incarnation) {
+    // A mount fetches the sizes of its readable files again after a lapse.
+    const auto watcher = client.watchers.find(inode);
+    if (watcher == client.watchers.end() || watcher->second->incarnation == client.node.get_incarnation())
+      co_return true;
+    mode = fs::OpenMode::kReadable;
+  }
   client.watchers.erase(inode);
   if (!co_await client.ensure_open(inode, file, mode)) co_return false;
   if (mode == fs::OpenMode::kUnreadable) co_return true;
   cluster::Membership* membership = nullptr;
+  Incarnation incarnation = kNoIncarnation;
   const auto attributes = co_await client.call([&](fs::FileSystem& fs) {
     membership = &static_cast<fs::NodeInstance&>(fs).get_context().membership;
+    incarnation = membership->get_incarnation();
     return fs.get_attributes(inode);
   });
   if (!attributes.ok() || file.incarnation != client.current_incarnation) {
@@ -23,7 +31,7 @@ Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, fs::OpenMode 
   client.kernel.record_size(inode, attributes->generation, attributes->size);
   std::erase_if(watchers_, std::mem_fn(&std::weak_ptr<const Watcher>::expired));
   watchers_.push_back(client.watchers[inode] =
-                          std::make_shared<const Watcher>(&client, file.incarnation, membership));
+                          std::make_shared<const Watcher>(&client, incarnation, membership));
   co_return true;
 }
 
@@ -52,7 +60,7 @@ void SizeChecker::check_watchers(const Client& client, fs::SizeVersion version,
                                  bool includes_own_node) const {
   for (const auto& entry : watchers_) {
     const auto watcher = entry.lock();
-    if (watcher == nullptr || watcher->client->current_incarnation != watcher->incarnation ||
+    if (watcher == nullptr || watcher->client->node.get_incarnation() != watcher->incarnation ||
         !watcher->membership->has_lease() || watcher->client->kernel.is_suspended(inode_) ||
         (!includes_own_node && &watcher->client->node == &client.node)) {
       continue;

@@ -52,6 +52,8 @@ class TemporaryFileWorkload final : public Workload {
     const auto data = co_await client.call([&](fs::FileSystem& fs) {
       return fs.read(file, 0, (extended_contents.value_or(contents).size() + 1) * cell_size);
     });
+    if (has_error(data, ClusterError::kHandleExpired) && file.incarnation == client.current_incarnation)
+      client.report_violation("the temporary file " + name + " has not outlasted a lapse");
     if (check_status(client, data.status()) && decode_cells(*data, cell_size) != contents &&
         decode_cells(*data, cell_size) != extended_contents.value_or(contents)) {
       client.report_violation("the temporary file " + name + " has wrong contents");

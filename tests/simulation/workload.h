@@ -20,28 +20,27 @@ struct Watcher {
 
 // One application thread on a node. It ends with the node's process.
 struct Client {
-  // Runs `operation` like Node::run. EIO is a violation unless the call has timed out, the incarnation or the
+  // Runs `operation` like Node::run. EIO is a violation unless the call has timed out, the session or the
   // file handle has ended, or the outcome of a change was lost with its directory.
   template <typename Operation>
   std::invoke_result_t<Operation, fs::FileSystem&> call(Operation operation,
                                                         std::function<void(Incarnation)> on_start = nullptr) {
     using OperationTask = std::invoke_result_t<Operation, fs::FileSystem&>;
-    Incarnation incarnation = kNoIncarnation;
+    Incarnation session = node.get_session();
     const TimePoint deadline = pick_deadline();
     // `operation` refers to the caller's variables, so it must not start after the call has returned.
     const auto call_token = std::make_shared<bool>();
     auto result = co_await node.run(
         [&, weak_token = std::weak_ptr(call_token)](fs::FileSystem& file_system) {
           if (weak_token.expired()) return []() -> OperationTask { co_return make_error(EIO); }();
-          incarnation =
-              static_cast<fs::NodeInstance&>(file_system).get_context().membership.get_incarnation();
-          if (on_start) on_start(incarnation);
+          session = node.get_session();
+          if (on_start) on_start(node.get_incarnation());
           return operation(file_system);
         },
         deadline);
-    // An expulsion can cancel `operation` before its start, which leaves both incarnations unset.
-    const bool is_same_incarnation = incarnation == current_incarnation && incarnation != kNoIncarnation;
-    if (has_error(result, EIO) && is_same_incarnation && runtime.get_time() < deadline) {
+    // An expulsion can cancel `operation` before its start, which leaves both sessions unset.
+    const bool is_same_session = session == current_incarnation && session != kNoIncarnation;
+    if (has_error(result, EIO) && is_same_session && runtime.get_time() < deadline) {
       report_violation("a node that was not expelled got " + get_status(result).ToString());
     }
     if (!has_error(result, EIO) && on_call_result) on_call_result();
@@ -83,6 +82,7 @@ struct Client {
   fs::Node& node;
   KernelSizes& kernel;
   std::string name;
+  // Node::get_session.
   const Incarnation& current_incarnation;
   std::vector<std::string>& violations;
   // One for each workload that keeps a file open.
@@ -104,6 +104,7 @@ class Workload {
   // Observes the whole state, after the last operation.
   virtual Task<> read_final_state(Client& /*client*/) { co_return; }
   virtual void observe_view(const cluster::ClusterView& /*view*/) {}
+  virtual void end_recovered_calls(const cluster::ClusterView& /*view*/) {}
   // The calls of `incarnation` that were in progress when its process died have failed.
   virtual void fail_calls(Incarnation /*incarnation*/) {}
   virtual std::optional<std::string> find_violation(uint64_t& /*incomplete_count*/) const {

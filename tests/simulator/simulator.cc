@@ -4,6 +4,8 @@ namespace gyrefs {
 
 Simulator::Simulator(uint64_t seed, Config config)
     : EventQueue(seed), config_(std::move(config)), network_(*this) {
+  // A test of lapses sets it again. In the others, the end of a lease is an expulsion.
+  config_.expulsion_timeout = 0s;
   add_process("driver");
 }
 

@@ -84,6 +84,17 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
                                                                        proto::DirectoryChangeRequest request,
                                                                        Credentials caller) {
   if (!request.create().is_unnamed()) CO_RETURN_IF_ERROR(check_name(name));
+  ChangeOutcome* const outcome = co_await GetChangeOutcome();
+  if (take_applied_change(outcome) != nullptr) {
+    proto::DirectoryChangeReply reply;
+    reply.set_created_inode(outcome->result);
+    reply.mutable_moved_directories()->Add(outcome->moved_directories.begin(),
+                                           outcome->moved_directories.end());
+    co_return reply;
+  }
+  // A MovePermit ends with its incarnation.
+  if (outcome != nullptr && outcome->follows_lapse && GYREFS_GUARD(lapsed_move_permit))
+    caller.movable_directories.emplace();
   const InodeReference inode = inodes_.get(directory);
   const Mutex::Permit lock = co_await inode->requests.mutex.acquire();
   // The directory stores the result for a retry, so it must outlast its removal by another node.
@@ -95,10 +106,18 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
   *request.mutable_caller() = serialize_credentials(caller);
   request.set_sequence(++last_sequence_);
   co_await sample_metanode_clock(context_, *inode);
+  if (outcome != nullptr) {
+    outcome->begin_change(ChangeOutcome::State::kAtMetanode, context_.membership.get_incarnation(), directory,
+                          request.sequence());
+  }
   bool has_attempt_in_doubt = false;
   CO_ASSIGN_OR_RETURN(auto reply,
                       co_await send_leased_change<proto::DirectoryChangeReply>(
                           context_, *inode, std::move(request), leased_request, has_attempt_in_doubt));
+  if (outcome != nullptr) {
+    outcome->end_request(reply.error_code() == 0, reply.created_inode(),
+                         {reply.moved_directories().begin(), reply.moved_directories().end()});
+  }
   if (reply.error_code() != 0) co_return make_error(reply.error_code());
   co_return reply;
 }

@@ -27,6 +27,8 @@ class AttributeEditor {
  private:
   // Returns true if the file has become shorter.
   Task<Result<bool>> commit_attributes(InodeId id, AttributeChanges changes, Credentials caller);
+  // InodeOwner::commit for the change of a call.
+  Task<Status> commit_change(InodeChange change, LockedInode& inode);
 
   NodeContext context_;
   InodeCache& inodes_;

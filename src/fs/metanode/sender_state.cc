@@ -14,7 +14,10 @@ Task<Result<proto::SenderState>> load_sender_state(const NodeContext& context, c
                       co_await inode.object->scan(make_key(KeyPrefix::kSender, first_sample),
                                                   make_end_key(KeyPrefix::kSender), kSampleCount));
   for (const storage::ObjectEntry& entry : samples) {
-    if (context.is_recovered(decode_key_number(entry.key, 1)))
+    const Incarnation other_sender = decode_key_number(entry.key, 1);
+    // The successor of a lapsed sender reads the outcome of its last request.
+    if (context.is_recovered(other_sender) &&
+        !(context.membership.get_view().is_lapsed(other_sender) && GYREFS_GUARD(lapsed_sender_state)))
       change.transaction.erase(*inode.object, entry.key);
   }
   co_return proto::SenderState();

@@ -116,6 +116,7 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
       // The append never returned, and placing it would need a token that a dead node may hold (I12).
       context_.count_event("probe_abandoned_append");
       sender.set_request_sequence(record.sequence());
+      if (GYREFS_GUARD(abandoned_append_outcome)) sender.set_error_code(ECANCELED);
     } else {
       advance_write_sequence(sender, record.sequence());
     }

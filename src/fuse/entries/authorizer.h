@@ -51,11 +51,11 @@ class Authorizer {
   std::invoke_result_t<Attempt, fs::Credentials> authorize(const Request& request, AuthorizationScope scope,
                                                            Attempt attempt) {
     fs::Credentials caller = make_credentials(request, scope);
-    CO_RETURN_IF_ERROR(check_lock_incarnation(request));
+    CO_RETURN_IF_ERROR(check_lock_session(request));
     auto result = co_await attempt(caller);
     if (!has_error(result, ClusterError::kIncompleteCredentials)) co_return result;
     const bool is_exact = co_await complete_credentials(request, scope, caller);
-    CO_RETURN_IF_ERROR(check_lock_incarnation(request));
+    CO_RETURN_IF_ERROR(check_lock_session(request));
     result = co_await attempt(caller);
     if (!is_exact && needs_kernel_retry(request, get_status(result))) co_return make_error(ESTALE);
     co_return result;
@@ -80,9 +80,8 @@ class Authorizer {
  private:
   using Check = std::function<Status(const fs::Credentials&)>;
 
-  Status check_lock_incarnation(const Request& request) const {
-    if (request.lock_incarnation == kNoIncarnation || request.lock_incarnation == node_.get_incarnation())
-      return {};
+  Status check_lock_session(const Request& request) const {
+    if (request.lock_session == kNoIncarnation || request.lock_session == node_.get_session()) return {};
     return make_error(EIO, "the node has lost its file locks during the request");
   }
   // True if the kernel has checked `request` against the latest known permissions of `node`.

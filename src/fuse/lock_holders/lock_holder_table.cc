@@ -98,10 +98,11 @@ void LockHolderTable::remove_holder(uint64_t owner_id) {
     reclaims_finished_.notify_all();
 }
 
-void LockHolderTable::start_reclaims() {
+void LockHolderTable::start_reclaims(const std::set<Incarnation>& incarnations) {
   reclaim_tasks_ = std::make_unique<TaskGroup>(environment_.tasks);
   for (const auto& [owner_id, entry] : entries_) {
     if (monitor_.has_lock(owner_id)) continue;
+    entry.owner->incarnations.insert(incarnations.begin(), incarnations.end());
     unconfirmed_owner_ids_.insert(owner_id);
     reclaim_tasks_->spawn(reclaim_locks(entry));
   }
@@ -149,10 +150,10 @@ Task<Status> LockHolderTable::confirm_locks(uint64_t owner_id, TimePoint deadlin
   co_return is_confirmed ? Status() : make_error(EIO, "the lock was lost in an expulsion");
 }
 
-Status LockHolderTable::bind_to_incarnation(Request& request) const {
+Status LockHolderTable::bind_to_session(Request& request) const {
   if (!unconfirmed_owner_ids_.empty() || monitor_.is_mount_stopped())
     return make_error(EIO, "the node was expelled during the request, and had file locks");
-  request.lock_incarnation = entries_.empty() ? kNoIncarnation : node_.get_incarnation();
+  request.lock_session = entries_.empty() ? kNoIncarnation : node_.get_session();
   return {};
 }
 

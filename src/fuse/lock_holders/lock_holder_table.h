@@ -26,8 +26,8 @@ class LockHolderTable {
                     const token::FileLock& lock);
   // For the owner's last unlock or its close, also if that fails.
   void remove_holder(uint64_t owner_id);
-  // For the end of an incarnation.
-  void start_reclaims();
+  // For an expulsion. Each of `incarnations` may have inherited the locks.
+  void start_reclaims(const std::set<Incarnation>& incarnations);
 
   // Waits for the reclaims, and fails with EIO if the mount is stopped. Succeeds at once for the requests
   // that a stopped mount serves.
@@ -35,9 +35,9 @@ class LockHolderTable {
   // Waits for the reclaims, and fails with EIO unless the owner still has its locks.
   Task<Status> confirm_locks(uint64_t owner_id, TimePoint deadline);
   bool has_lost_locks(uint64_t owner_id) const { return monitor_.has_lock(owner_id); }
-  // Fails with EIO if an incarnation has ended since admit_request, and its locks are not all reclaimed.
-  // Otherwise sets request.lock_incarnation.
-  Status bind_to_incarnation(Request& request) const;
+  // Fails with EIO if a session has ended since admit_request, and its locks are not all reclaimed.
+  // Otherwise sets request.lock_session.
+  Status bind_to_session(Request& request) const;
   FileIdentity identify_file(InodeId inode) const { return {device_, inode}; }
 
  private:

@@ -32,6 +32,14 @@ Task<Reply> read_page_data(const HandlerContext& context, const Request& request
   co_return data;
 }
 
+// After a lapse, FileReopener must check the size and the running programs first. It repeats the request.
+Task<Reply> read_page_data_in_one_incarnation(const HandlerContext& context, const Request& request, bool is_writable) {
+  const Incarnation incarnation = context.node.get_incarnation();
+  Reply reply = co_await read_page_data(context, request, is_writable);
+  if (incarnation == context.node.get_incarnation()) co_return reply;
+  co_return make_error(EIO, "the incarnation has ended during the read of a page");
+}
+
 // Returns the reply to a `transfer` of an unknown call, which has found `data`. See ShortReadTracker.
 Task<Reply> verify_continuation(const HandlerContext& context, const Request& request,
                                 const Transfer& transfer, fs::FileHandle file, BufferList data,
@@ -148,7 +156,7 @@ Task<Reply> handle_page_read(const HandlerContext& context, const Request& reque
   if (is_writable) has_shared_mapping = [&] { return context.mappings.has_shared_mapping(request); };
   // The pages are locked while the file is reopened, so that wait is part of the pending READ.
   const auto read = [&] {
-    return reopener.run_request(request, [&] { return read_page_data(context, request, is_writable); });
+    return reopener.run_request(request, [&] { return read_page_data_in_one_incarnation(context, request, is_writable); });
   };
   while (!context.tasks->is_cancelled()) {
     CO_ASSIGN_OR_RETURN(BufferList data,
@@ -170,7 +178,7 @@ bool remove_size_markers(const HandlerContext& context, SharedState& state, File
   if (node_ids.empty()) return false;
   std::set<NodeId> readable_ids;
   for (const auto& [number, file] : context.files.get_files()) {
-    if (file.read_node != nullptr && file.get_newest_handle().incarnation == context.node.get_incarnation())
+    if (file.read_node != nullptr && file.incarnation == context.node.get_incarnation())
       readable_ids.insert(file.read_node->id);
   }
   for (const NodeId id : node_ids) {

@@ -36,7 +36,7 @@ def count_refused_requests(cluster):
 
 
 @pytest.mark.parametrize("settings, pause_seconds, write_size", [
-    pytest.param({}, 40, MIB, id="defaults"),
+    pytest.param({"expulsion_timeout": None}, 40, MIB, id="defaults"),
     pytest.param({"lease_duration": SHORT_LEASE}, 0, MIB, id="extent"),
     pytest.param({"lease_duration": SHORT_LEASE}, 0, 4096, id="logged_payload"),
 ])

@@ -23,6 +23,8 @@ GIB = 1024 * MIB
 BINARY = Path(os.environ.get("GYREFS_BINARY", Path(__file__).parents[3] / "build/release/gyrefs")).resolve()
 SANITIZER_REPORT = re.compile(r"\w+Sanitizer|runtime error:")
 PR_SET_CHILD_SUBREAPER = 36
+# The end of a lease is then an expulsion, as most fault tests require. A test of lapses overrides it.
+INITIAL_SETTINGS = {"expulsion_timeout": "0s"}
 FS_IOC_GETFLAGS, FS_IOC_SETFLAGS, FS_IMMUTABLE_FL = 0x80086601, 0x40086602, 0x10
 
 
@@ -200,14 +202,16 @@ class Cluster:
 
     def up(self, nodes=None, block_servers=None, managers=None, disk_size=None, fault_tolerance=None,
            **settings):
-        """Runs `gyrefs cluster up`. Each of `settings` is a key of the configuration file."""
+        """Runs `gyrefs cluster up`. Each of `settings` is a key of the configuration file, or None."""
+        if not self.config_path.exists():
+            settings = INITIAL_SETTINGS | settings
         options = {"nodes": nodes, "block-servers": block_servers, "managers": managers,
                    "disk-size": disk_size, "fault-tolerance": fault_tolerance}
         self.run_command(
             "up",
             *(f"--{name}={value}" for name, value in options.items() if value is not None),
             *(f"--set={key}={json.dumps(value) if isinstance(value, bool) else value}"
-              for key, value in settings.items()))
+              for key, value in settings.items() if value is not None))
 
     def start(self, name):
         """Restarts a dead process."""

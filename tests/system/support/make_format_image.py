@@ -104,7 +104,8 @@ def make_logged_changes(first_root, second_root, descriptors):
 
 def write_disks(cluster):
     # The default stripe of 4 + 2 shards, because the coefficients of the code are part of the format.
-    cluster.up(nodes=2, block_servers=6, managers=1, disk_size="64MiB", page_size="4KiB",
+    cluster.up(expulsion_timeout=None,
+               nodes=2, block_servers=6, managers=1, disk_size="64MiB", page_size="4KiB",
                flush_interval="60s")
     create_checkpointed_files(cluster.mounts[0])
     # The clean shutdown checkpoints these files into pages.

@@ -8,7 +8,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import Cluster, clear_immutable_flags, list_mount_points, make_command, run_gyrefs, wait_until
+from harness import (INITIAL_SETTINGS, Cluster, clear_immutable_flags, list_mount_points, make_command,
+                     run_gyrefs, wait_until)
 
 PORT = 7000
 # The leader delays a node that keeps failing by up to 80 s after its expulsion.
@@ -49,7 +50,7 @@ class NamespaceCluster(Cluster):
             path.mkdir(parents=True)
         self._create_network()
         disk_sizes = disk_size if isinstance(disk_size, list) else [disk_size] * block_servers
-        self._write_config(disk_sizes, settings)
+        self._write_config(disk_sizes, INITIAL_SETTINGS | settings)
         run_gyrefs("format", self.config_path)
         self._start_processes(names)
 
@@ -166,7 +167,7 @@ class NamespaceCluster(Cluster):
 
     def _write_config(self, disk_sizes, settings):
         lines = [f"{key} = {json.dumps(value)}"
-                 for key, value in {"cluster_name": self._prefix, **settings}.items()]
+                 for key, value in {"cluster_name": self._prefix, **settings}.items() if value is not None]
         for name in self.get_names("manager"):
             lines += ["[[manager]]", f'name = "{name}"', f'address = "{self.addresses[name]}:{PORT}"']
         for name, size in zip(self.get_names("block-server"), disk_sizes, strict=True):

@@ -106,7 +106,8 @@ class MirroredWriter:
 
 
 def write_format_1_cluster(cluster, scenario, options, reference_root, generator):
-    cluster.up(nodes=2, block_servers=scenario.disk_count, disk_size=options.disk_size, lease_duration="4s",
+    cluster.up(expulsion_timeout=None,
+               nodes=2, block_servers=scenario.disk_count, disk_size=options.disk_size, lease_duration="4s",
                flush_interval="60s")
     for root in cluster.mounts[0], reference_root:
         create_checkpointed_files(root)

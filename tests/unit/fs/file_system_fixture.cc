@@ -109,9 +109,10 @@ fsck::FsckReport run_checker(Simulator& simulator, bool repairs) {
       .value();
 }
 
-FileSystemFixture::FileSystemFixture()
+FileSystemFixture::FileSystemFixture(Duration expulsion_timeout)
     : simulator_(1, {.fault_tolerance = 1, .flush_interval = 1h, .log_size = 64 * kKiB}),
       cluster_(simulator_, 3, 64 * kMiB, 2) {
+  simulator_.get_config().expulsion_timeout = expulsion_timeout;
   for (int index = 0; index < 3; ++index) {
     nodes_.emplace_back(simulator_.add_process(fmt::format("node-{}", index)));
   }

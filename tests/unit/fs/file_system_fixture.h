@@ -75,7 +75,7 @@ fsck::FsckReport run_checker(Simulator& simulator, bool repairs);
 // Three block servers, two managers and three nodes. Only a revoke or log pressure flushes.
 class FileSystemFixture : public testing::Test {
  protected:
-  FileSystemFixture();
+  explicit FileSystemFixture(Duration expulsion_timeout = 0s);
   ~FileSystemFixture() override;
 
   // Throws if `predicate` is still false after 60 s.

@@ -1,0 +1,61 @@
+// The methods of NodeInstance that continue the work of a lapsed incarnation.
+
+#include "fs/node_instance.h"
+#include "runtime/combinators.h"
+
+namespace gyrefs::fs {
+
+SessionState NodeInstance::get_session_state() const {
+  SessionState state{.handles = files_.list_handles(), .locks = locks_.list_held_locks()};
+  for (const InodeReference& inode : inodes_.get_all()) {
+    for (const FileUse use : {FileUse::kWrite, FileUse::kExecute}) {
+      const std::weak_ptr<void>& claim = inode->get_claim_state(use).claim;
+      if (!claim.expired()) state.claims.push_back({inode->id, use, claim});
+    }
+  }
+  return state;
+}
+
+Task<bool> NodeInstance::inherit_session_state(SessionState state) {
+  co_await locks_.inherit_locks(std::move(state.locks));
+  if (!GYREFS_GUARD(inherited_claim)) state.claims.clear();
+  std::vector<Task<bool>> renewals;
+  for (const SessionState::Claim& claim : state.claims) {
+    renewals.push_back(inherit_claim(claim));
+    renewals.back().set_call_deadline(TimePoint::max());
+  }
+  const std::vector<bool> results = co_await collect_all(context_.runtime, std::move(renewals));
+  std::set<InodeId> unclaimed_inodes;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!results[index]) unclaimed_inodes.insert(state.claims[index].inode);
+  }
+  std::erase_if(state.handles.files,
+                [&](const auto& entry) { return unclaimed_inodes.contains(entry.second.first); });
+  co_await files_.inherit_handles(std::move(state.handles));
+  co_return unclaimed_inodes.empty();
+}
+
+Task<bool> NodeInstance::inherit_claim(SessionState::Claim claim) {
+  if (claim.claim.expired()) co_return true;
+  const InodeReference inode = inodes_.get(claim.inode);
+  const Result<FileClaim> new_claim = co_await fs::claim_file(context_, inode, claim.use);
+  if (new_claim.ok()) {
+    inode->get_claim_state(claim.use).claim = claim.claim;
+  } else {
+    context_.logger.warn(
+        "inode {}: another node has begun to {} it during the lapse, so its descriptors fail", claim.inode,
+        claim.use == FileUse::kWrite ? "execute" : "write");
+  }
+  co_return new_claim.ok() || claim.claim.expired();
+}
+
+Task<Status> NodeInstance::publish_applied_change(const OpenFile& file) {
+  if (!GYREFS_GUARD(applied_change_publication)) co_return Status();
+  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await metadata_.get_attributes(file.inode->id));
+  const SizeVersion version{attributes.generation, attributes.size};
+  CO_RETURN_IF_ERROR(co_await publisher_.publish_size(file.inode, version));
+  co_await inodes_.update_size(file.inode, version);
+  co_return Status();
+}
+
+}  // namespace gyrefs::fs
