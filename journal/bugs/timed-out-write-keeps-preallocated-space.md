@@ -18,7 +18,8 @@ Of 30 seeds, 15 failed before, and 5 after. The test's seed is one of those that
 
 A wrong guess was that the pieces of a retried shard write held the space. A second start of such a write changed no result.
 
-## Open
+## The last write
 
-The 5 seeds give ENOSPC for the last write of the range, as 7 did before. The cause was not examined, for lack of time.
-Test: `LastPreallocatedWriteWaitsForASlowWidening`, which is skipped on that error.
+The 5 seeds gave ENOSPC for the last write of the range. A trace showed that the write had got its region 3 s before its deadline, and was still waiting for the slow disk when its call failed.
+It held the whole rest of the preallocation, so the repetition found no space. A write that finds no space now waits for the timed-out writes of its node, and tries once more.
+Test: `LastPreallocatedWriteWaitsForASlowWidening`, which was skipped on that error.

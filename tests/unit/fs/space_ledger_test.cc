@@ -241,12 +241,12 @@ TEST(SpaceLedgerTest, PreallocatedWriteWaitsForASlowWidening) {
   EXPECT_EQ(refused_offset, std::nullopt);
 }
 
-// An open bug, which about one seed in six shows. The test is skipped if one of these does.
+// In about one seed in six, the last write times out while it holds the rest of the preallocation.
 TEST(SpaceLedgerTest, LastPreallocatedWriteWaitsForASlowWidening) {
   std::optional<uint64_t> refused_offset;
   for (uint64_t seed = 2; seed <= 6 && !refused_offset; ++seed)
     write_during_slow_widening(seed, refused_offset);
-  if (refused_offset) GTEST_SKIP() << "ENOSPC at offset " << *refused_offset;
+  EXPECT_EQ(refused_offset, std::nullopt);
 }
 
 TEST(SpaceLedgerTest, PreallocatedWriteDoesNotRaiseTheFreeSpaceOfAnotherNode) {
