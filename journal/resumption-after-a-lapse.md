@@ -31,16 +31,17 @@ A forecast cycle of 320 MiB on 12 mounts with 2 ranks each and 3 storage hosts, 
 | The uplink of all nodes, 45 s | 47.9 | | 0 |
 | Every link, 45 s | 55.0 | | 1 |
 
-The last fault causes no lapse, because no leader exists during it. [Its failure](bugs/reply-waits-for-retransmission.md) had another cause.
+The last fault causes no lapse, because no leader exists during it. [Its failure](bugs/reply-waits-for-retransmission.md) had another cause, and after that fix the longest call took 47.5 s.
 
 ## What failed
 
 - A new daemon first replaced only those nodes of its name and host that had missed a renewal. A machine that restarted within 2.4 s therefore left a lapse, and its locks stayed held for 30 s. Three of 1,700 simulation seeds
   showed it, as an `fsck` that did not start. Now each such node is marked, and its next renewal removes the mark.
 - The first test of the announcement after a replayed extension passed without the announcement. Its write had waited for a token, so it was repeated and not skipped.
-- `PreallocatedWriteWaitsForASlowWidening` failed on two intermediate versions, with the [open ENOSPC](bugs/timed-out-write-keeps-preallocated-space.md#open) that one seed in six shows after any change of timing.
+- `PreallocatedWriteWaitsForASlowWidening` failed with the changed timing, on an [older bug](bugs/timed-out-write-keeps-preallocated-space.md#the-last-write) that one seed in six showed.
 
 ## Not done
 
+- A descriptor with a writable mapping fails after a lapse, even if no page was dirty. The daemon does not learn of each writeback that the supervisor fails.
 - A new lock server waits for every lapsed node, also for one that has never taken a lock. A flag in the cluster record, committed before a node's first lock, would avoid that. HDF5 locks each file, so few compute nodes would gain.
 - An unmount during a lapse tells the leader only if it is reachable within one lease period. Otherwise the locks stay held until the timeout.

@@ -33,7 +33,8 @@ Task<Reply> read_page_data(const HandlerContext& context, const Request& request
 }
 
 // After a lapse, FileReopener must check the size and the running programs first. It repeats the request.
-Task<Reply> read_page_data_in_one_incarnation(const HandlerContext& context, const Request& request, bool is_writable) {
+Task<Reply> read_page_data_in_one_incarnation(const HandlerContext& context, const Request& request,
+                                              bool is_writable) {
   const Incarnation incarnation = context.node.get_incarnation();
   Reply reply = co_await read_page_data(context, request, is_writable);
   if (incarnation == context.node.get_incarnation()) co_return reply;
@@ -156,7 +157,8 @@ Task<Reply> handle_page_read(const HandlerContext& context, const Request& reque
   if (is_writable) has_shared_mapping = [&] { return context.mappings.has_shared_mapping(request); };
   // The pages are locked while the file is reopened, so that wait is part of the pending READ.
   const auto read = [&] {
-    return reopener.run_request(request, [&] { return read_page_data_in_one_incarnation(context, request, is_writable); });
+    return reopener.run_request(
+        request, [&] { return read_page_data_in_one_incarnation(context, request, is_writable); });
   };
   while (!context.tasks->is_cancelled()) {
     CO_ASSIGN_OR_RETURN(BufferList data,

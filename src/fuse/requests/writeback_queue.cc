@@ -20,8 +20,9 @@ void WritebackQueue::add_pages(NodeReference node, fs::FileHandle file, uint64_t
     batches.push_back(std::make_shared<Batch>());
   std::vector<Run>& runs = batches.back()->runs;
   if (runs.empty() || runs.back().range.end != offset || runs.back().file.id != file.id ||
-      runs.back().range.get_length() >= kMaxRunSize)
-    runs.push_back({.node = std::move(node), .file = file, .range = range});
+      runs.back().incarnation != node_.get_incarnation() || runs.back().range.get_length() >= kMaxRunSize)
+    runs.push_back(
+        {.node = std::move(node), .file = file, .incarnation = node_.get_incarnation(), .range = range});
   runs.back().range.end = range.end;
   runs.back().data.push_back(std::move(data));
 }
@@ -45,9 +46,11 @@ Task<> WritebackQueue::write_batches(InodeId inode) {
 }
 
 Task<> WritebackQueue::write_run(Run run) {
-  const auto write = [file = run.file, offset = run.range.begin,
-                      data = concatenate_buffers(run.data)](fs::FileSystem& file_system) {
-    return file_system.write(file, offset, data, fs::WriteMode::kWriteback);
+  const auto write = [&node = node_, incarnation = run.incarnation, file = run.file, offset = run.range.begin,
+                      data = concatenate_buffers(run.data)](fs::FileSystem& file_system) -> Task<Status> {
+    // During a lapse, other nodes may have written bytes of these pages.
+    if (incarnation != node.get_incarnation()) co_return make_error(EIO, "the dirty pages predate a lapse");
+    co_return co_await file_system.write(file, offset, data, fs::WriteMode::kWriteback);
   };
   run.data.clear();
   const Status status = co_await node_.run(write);

@@ -30,6 +30,8 @@ class WritebackQueue {
   struct Run {
     NodeReference node;
     fs::FileHandle file;
+    // The one whose write token covers the pages.
+    Incarnation incarnation = kNoIncarnation;
     Range range;
     BufferList data;
   };
