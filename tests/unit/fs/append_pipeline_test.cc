@@ -116,6 +116,15 @@ TEST_F(AppendPipelineTest, RoleStaysWithTwoMonitors) {
   EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 0);
 }
 
+TEST_F(AppendPipelineTest, RoleMovesToTheMonitorIfEveryNodeIsSaturated) {
+  start_appenders();
+  for (TestNode& node : nodes_) node.get_process().set_external_cpu_load({.utilization = 1});
+  start_monitor(first_node_, false);
+  EXPECT_LT(measure_round_trips(), 2.2);
+  simulator_.run_for(5s);
+  EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 1);
+}
+
 TEST_F(AppendPipelineTest, RoleDoesNotMoveToABusyMonitor) {
   first_node_.get_process().set_external_cpu_load({.utilization = 0.9});
   start_appenders();
