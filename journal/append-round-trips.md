@@ -43,10 +43,32 @@ An append returns only when each watcher's kernel has the size, which is a third
 | The metanode reads for a node without the token | Not built. It removes the revokes, but not the announcement, and cannot serve the page cache. It is the next step for several monitors that poll within milliseconds. At one poll a second, as with `tail -f`, the revokes take about 1% of the time. |
 | The role moves to the only watcher | Chosen. The announcement and the reads become local, and it is one more reason in `RolePolicy`. |
 
-The appends already depended on that node, so its failure stalls nothing new. A watcher that is far from the disks now pays its distance twice in place of once.
-The load of a node does not show that.
+The appends already depended on that node, so its failure stalls nothing new. The first version had two mistakes:
+
+- It required half an idle core, so the role never moved in a cluster whose ranks use every core. The watcher now only has to be about as idle as the metanode.
+- It ignored the distance, which a node's load does not show. With a round trip `w` to the watcher and `r` among the others, an append takes `2r + w` before the move and `2w` after it.
+  So the metanode measures both, and moves the role only if `w` is at most `2r`.
+
+With two monitors, the count fell from 4.63 to 4.07 once announcements to few watchers started without waiting for each other.
 
 A log with fewer than 16 appends a second stays where it is, and its senders often need a new clock sample for their request lease: the last row of the table.
+
+## Real processes
+
+`bench/shaped_network.py --machine-count 21 --link-rate 100 --round-trip 3 --size 8 -- --min-region-size=16KiB --max-region-size=48KiB`, in three alternating runs (the first with `--size 12`),
+on a host with a load average of about 90. The new version also has [fewer thread switches](append-thread-switches.md), and other changes of the network and of sizes.
+A write that needs only one commit took 4 to 5 ms in both.
+
+| Milliseconds | `f65ffabd` | Now |
+|---|---|---|
+| Append: p50 | 16, 16, 16 | 10, 10, 10 |
+| p99 | 30, 28, 31 | 21, 24, 23 |
+| Maximum | 47, 53, 49 | 81, 107, 98 |
+| The monitor's `stat` and read of the log: p50 | 25, 26, 26 | 7, 7, 7 |
+| Write to the checkpoint: p50 | 18, 15, 15 | 23, 22, 22 |
+
+The longest append came after 1.2 to 1.4 s, so it is probably the move of the role. The run as a whole was no faster: its small writes took as much longer as the appends had gained. The likely cause is that
+the announcements of the checkpoint's size set the pace of this workload. That was not examined.
 
 ## Appends of one mount
 

@@ -30,6 +30,9 @@ class RoleBalancer {
   Task<> run_reviews();
   Task<> move_roles(Windows windows);
   Task<> fetch_load(Incarnation user, Loads& loads) const;
+  // Sets window.only_watcher unless the distance of `watcher` would make the appends slower.
+  Task<> restore_watcher_if_near(RequestWindow& window, Incarnation watcher) const;
+  Task<std::optional<Duration>> measure_round_trip(Incarnation node) const;
   Task<> offer_role(InodeId id, Incarnation target, Duration delay);
 
   Task<Result<proto::MeasureLoadReply>> report_load(const proto::MeasureLoadRequest& request,

@@ -125,6 +125,21 @@ TEST_F(AppendPipelineTest, RoleMovesToTheMonitorIfEveryNodeIsSaturated) {
   EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 1);
 }
 
+TEST_F(AppendPipelineTest, RoleDoesNotMoveToADistantMonitor) {
+  start_appenders();
+  start_monitor(first_node_, false);
+  // The monitor's messages leave only every 20 ms.
+  for (int count = 0; count < 150; ++count) {
+    simulator_.get_network().partition_one_way(first_node_.get_host(), metanode_.get_host());
+    simulator_.run_for(20ms);
+    simulator_.get_network().heal_all();
+    simulator_.run_for(kRoundTrip * 2 / 3);
+  }
+  EXPECT_GT(simulator_.get_counter_total("metanode_load_query_count"), 0);
+  EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 0);
+  wait_until([&] { return simulator_.get_counter_total("metanode_move_count") == 1; });
+}
+
 TEST_F(AppendPipelineTest, RoleDoesNotMoveToABusyMonitor) {
   first_node_.get_process().set_external_cpu_load({.utilization = 0.9});
   start_appenders();
