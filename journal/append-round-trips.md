@@ -45,7 +45,7 @@ An append returns only when each watcher's kernel has the size, which is a third
 
 The appends already depended on that node, so its failure stalls nothing new. The first version had two mistakes:
 
-- It required half an idle core, so the role never moved in a cluster whose ranks use every core. The watcher now only has to be about as idle as the metanode.
+- It required half an idle core in any case, so the role never moved in a cluster whose ranks use every core. The watcher now only has to be about as idle as the metanode.
 - It ignored the distance, which a node's load does not show. With a round trip `w` to the watcher and `r` among the others, an append takes `2r + w` before the move and `2w` after it.
   So the metanode measures both, and moves the role only if `w` is at most `2r`.
 
@@ -67,8 +67,25 @@ A write that needs only one commit took 4 to 5 ms in both.
 | The monitor's `stat` and read of the log: p50 | 25, 26, 26 | 7, 7, 7 |
 | Write to the checkpoint: p50 | 18, 15, 15 | 23, 22, 22 |
 
-The longest append came after 1.2 to 1.4 s, so it is probably the move of the role. The run as a whole was no faster: its small writes took as much longer as the appends had gained. The likely cause is that
-the announcements of the checkpoint's size set the pace of this workload. That was not examined.
+The longest append came after 1.2 to 1.4 s, so it is probably the move of the role. The run as a whole was no faster: its small writes took as much longer as the appends had gained. With `--no-log`, a write took
+24 ms before and 23 ms now, so the extensions of the checkpoint set the pace of this workload, and the time of an append had only shortened the wait for them.
+
+## 253 machines
+
+The first version of these changes ran on 253 two-core machines, with one run for each case. It was far from the simulation.
+
+| | One rank on a mount | Four ranks |
+|---|---|---|
+| Append: p50, p99, ms | 36, 238 | 160, 679, with the wait for the mount's other ranks |
+| Appends a second, in most intervals of 2 s | 1,000 to 1,700 | 2,100 to 3,100 |
+| Appends that passed through a relay | 38,386 of 56,419 | 49,082 of 56,672 |
+| Moves of the role | To the monitor, and away from it | The same, and one more |
+
+The metanode needed no relay at those rates. But one stall puts 64 appends into a commit, and the relays then deliver batches of that size, which keeps them in use. Each adds a round trip and up to 10 ms of waiting,
+and a slow relay delays 64 nodes. So congestion now also needs 4,096 appends a second, which the event loop of such a machine should serve directly with about half of a core. **That change has not run on separate machines.**
+
+In the same run, the checkpoint's metanode lost 26 to 56% of its time to its hypervisor, and kept the role with 0.5 to 1.0 idle cores. The median rank waited 19 of 47 s for sizes. Healthy metanodes had
+0.9 to 1.1 idle cores, so a machine now counts as saturated below 0.75, in place of 0.25. That has not run there either. On one-core machines, a role that needs over a quarter of the core can now move every 30 s.
 
 ## Appends of one mount
 

@@ -62,4 +62,4 @@ The method also covers kernels with the offset defect or with small requests, wh
 ## What remains
 
 A node still spends about 250 µs on an append on this host, in three or four slices: the request, the reply, and its share of a relay. The metanode's own work for each append is a third of its profile. The largest part of that is reading
-clocks for each request lease (9%), followed by the sender states (9%) and `RoleBalancer::record_request` (5%).
+clocks for each request lease (9%), followed by `add_appends` (9%) and `RoleBalancer::record_request` (5%).

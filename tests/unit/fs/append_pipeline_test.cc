@@ -31,7 +31,7 @@ class AppendPipelineTest : public FileSystemFixture {
   Task<> run_appends(TestNode& node, FileHandle file) {
     Runtime& runtime = node.get_process();
     while (!is_stopping_) {
-      co_await runtime.sleep_for(runtime.get_random_number() % 20'000 * 1us);
+      co_await runtime.sleep_for(simulator_.get_random_duration({}, max_pause_));
       const TimePoint start_time = runtime.get_time();
       EXPECT_OK(co_await node.get_node().run([file](FileSystem& fs) {
         return fs.append(file, Buffer::copy_from(std::string(kRecordSize, 'r')));
@@ -85,6 +85,7 @@ class AppendPipelineTest : public FileSystemFixture {
   TestNode& first_node_ = nodes_[1];
   TestNode& second_node_ = nodes_[2];
   const InodeId log_ = metanode_.create_file("log");
+  Duration max_pause_ = 20ms;
   Duration total_latency_{};
   uint64_t append_count_ = 0;
   uint64_t loop_count_ = 0;
@@ -94,6 +95,24 @@ class AppendPipelineTest : public FileSystemFixture {
 TEST_F(AppendPipelineTest, AppendDoesNotWaitForTheCommitOfAnotherNode) {
   start_appenders();
   EXPECT_LT(measure_round_trips(), 2.2);
+}
+
+TEST_F(AppendPipelineTest, RelaysNeedAHighRateBesidesALargeBatch) {
+  simulator_.get_config().append_relay_threshold = 4;
+  max_pause_ = 4s;
+  start_appenders();
+  const auto count_relayed_appends_after_stall = [&] {
+    metanode_.get_process().pause();
+    simulator_.run_for(2s);
+    metanode_.get_process().resume();
+    simulator_.run_for(2s);
+    return simulator_.get_counter_total("relayed_append_count");
+  };
+  EXPECT_EQ(count_relayed_appends_after_stall(), 0);
+  max_pause_ = 20ms;
+  simulator_.run_for(4s);
+  count_relayed_appends_after_stall();
+  EXPECT_GT(simulator_.get_counter_total("relayed_append_count"), 0);
 }
 
 TEST_F(AppendPipelineTest, OneMonitorAddsNoRoundTrip) {
