@@ -82,14 +82,31 @@ The slowest machine of the first probe did not finish within its time slot. The 
 - **With one rank, the metanode was one of them.** It had won the race to create the file, lost 26 to 56% of its CPU time, and kept the role, because 0.5 idle cores do not count as saturated.
   Its requests took 90 to 200 ms, and the median rank waited 19 of its 47 s for sizes. With four ranks, the metanode lost 6%, and that wait was 0.9 s.
 - With four ranks, the median rank spent half of its time in appends, which the kernel runs one at a time for each mount.
-- The read-ahead of the next write found 55,182 of 56,428 reads. The read-back still had 0.65 of the terrain's steady rate. It depends on the metanode for each read, and that was the same slow machine at first.
+- The read-ahead of the next write found 55,182 of 56,428 reads, and doubled the mappings that the metanode returns. While the slow machine had that role, the mean rank read about
+  50 MB/s, and after the role had moved 85. `d6fd493` had 74 with a faster metanode, so this read-ahead makes the reads depend more on the metanode's machine.
+
+`d6fd493` ran afterwards on the same machines, once:
+
+| | 1 rank | Ratio of `076a0bed` | 4 ranks | Ratio |
+|---|---|---|---|---|
+| Checkpoint | 16.1 (24) | 1.17 | 18.7 (29) | 1.65 |
+| Cold terrain | 39.6 (85) | **0.82** | 37.0 (101) | 1.30 |
+| Read-back | 27.8 (74) | 1.41 | 30.8 (103) | 1.52 |
+
+The terrain's path has no change of its own, and its rates from 20% to 80% differ by under 10%. So its ratios probably show only which machine was slowest at the time.
+
+| Further checkpoints of `076a0bed` | MB/s |
+|---|---|
+| 1 rank with `use_size_marker`, without the terrain before it | 24.4 (47) |
+| 4 ranks with a barrier after each step | 23.3 (26) |
+| 4 ranks, the node bound to one core and the block server to the other, to save handoffs between cores | 29.9 (60): no clear gain |
 
 ## What is left
 
 | Finding | Idea |
 |---|---|
 | A slow machine pays for the payload, the log record and the append in turn. If its payload took only as long as the probe's, the other two would still limit it to about 0.6 of the probe. | [One durable phase](not-merged/one-durable-phase.md) removes one of the three round trips. |
-| The metanode role does not see stolen time as such. | Add it to `CpuLoad`, and move a busy inode from a machine that loses more than a fifth. |
+| The metanode role does not see stolen time as such. Since this run it leaves a machine with under 0.75 idle cores, which is unmeasured there. | Add stolen time to `CpuLoad`, and move a busy inode from a machine that loses more than a fifth. |
 | 93% of the terrain's reads reconstruct. Among 253 disks, a reader's estimates are mostly noise, and the parity shards that it then prefers are those on the slow machines. | Give the readers the leader's weights as the initial estimate. |
 | The first terrain read opens up to 150 connections on each machine. | Connect when the layouts are fetched ahead, or keep a writer's regions on fewer disks. |
 | The rebalancer started in the checkpoint's tail, when the writes were no longer heavy, and moved 112 shards. Its targets are the emptiest disks, which include the slow ones. | Let it wait for some seconds without heavy writes. |
