@@ -77,6 +77,7 @@ The first version of these changes ran on 253 two-core machines, with one run fo
 | | One rank on a mount | Four ranks |
 |---|---|---|
 | Append: p50, p99, ms | 36, 238 | 160, 679, with the wait for the mount's other ranks |
+| The same for `d6fd493` | 62, 338 | 470, 922 |
 | Appends a second, in most intervals of 2 s | 1,000 to 1,700 | 2,100 to 3,100 |
 | Appends that passed through a relay | 38,386 of 56,419 | 49,082 of 56,672 |
 | Moves of the role | To the monitor, and away from it | The same, and one more |

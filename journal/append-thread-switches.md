@@ -61,5 +61,7 @@ The method also covers kernels with the offset defect or with small requests, wh
 
 ## What remains
 
+The rate of 700 mounts has not been measured on an idle machine, so the goal of 100,000 appends a second is unproven. At a load average of 250 to 450, one pair of runs gave 2,004 before and 3,876 after.
+
 A node still spends about 250 µs on an append on this host, in three or four slices: the request, the reply, and its share of a relay. The metanode's own work for each append is a third of its profile. The largest part of that is reading
 clocks for each request lease (9%), followed by `add_appends` (9%) and `RoleBalancer::record_request` (5%).
