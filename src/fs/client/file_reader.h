@@ -32,6 +32,8 @@ struct ReadAheadState {
   uint64_t map_reply_span = kInfinity;
   // Consecutive reads that skipped forward over more than that span.
   uint64_t long_skip_count = 0;
+  // The bytes of the last reads, if each began at the end of the previous one.
+  Range sequential_run;
 };
 
 // Reads file contents. A token is pinned only while the mappings are looked up: extents are immutable, so the
@@ -47,6 +49,7 @@ class FileReader {
   Task<Result<uint64_t>> seek(InodeReference inode, uint64_t offset, SeekTarget target);
 
  private:
+  Range select_token_range(const CachedInode& inode, Range range, const ReadAheadState& state) const;
   Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state,
                                                   token::TokenMode mode);
   Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap, ReadAheadState& state);

@@ -115,6 +115,26 @@ TEST_F(ReadAheadTest, ReadAheadWithoutATokenRevokesNothingAndHidesNoLaterWrite) 
   read_record(12, 'b');
 }
 
+TEST_F(ReadAheadTest, SmallSequentialReadsBesideWritersShareTokenRequestsAndSeeEachWrite) {
+  constexpr uint64_t kReadSize = 4 * kKiB;
+  constexpr uint64_t kReadCount = 1024;
+  write_records();
+  const FileHandle file = nodes_[2].get_handle(inode_);
+  const auto count_requests = [this] {
+    return nodes_[2].get_process().get_environment().metrics.get_counter("token_request_count");
+  };
+  const uint64_t initial_request_count = count_requests();
+  for (uint64_t index = 0; index < kReadCount; ++index) {
+    const uint64_t offset = index * kReadSize;
+    // The reader holds a token for most of these bytes already.
+    const bool is_overwritten = index % 32 == 31;
+    if (is_overwritten) nodes_[index / 32 % 2].write(inode_, offset + 100, "new");
+    const auto data = nodes_[2].run([&](FileSystem& fs) { return fs.read(file, offset, kReadSize); });
+    EXPECT_EQ(concatenate_buffers(data.value()).get_view().substr(100, 3), is_overwritten ? "new" : "   ");
+  }
+  EXPECT_LT(count_requests() - initial_request_count, kReadCount / 8);
+}
+
 TEST(AccessPatternTest, WindowFollowsTheRateOfTheReader) {
   for (const auto& [interval, expected_size] : {std::pair(200ms, 4 * kMiB), std::pair(1ms, 32 * kMiB)}) {
     AccessPattern pattern;

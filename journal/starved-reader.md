@@ -1,0 +1,25 @@
+# A sequential reader beside random writers
+
+**Problem.** Twelve processes on three nodes overwrote 4 KiB at random offsets of a file of 64 MiB, and a fourth node read it in calls of 32 KiB. That took 57.8 s, against 0.4 s if the writers used another file.
+
+**Cause.** While a file has writers, read grants are exact. So each of the 2,048 reads made a token request, which waited for the flushes of the writers in its range: 28 ms on average.
+
+All figures are from a machine with a load average of 75 to 130 on 32 cores, and vary by a factor of two between runs. None was repeated on an idle machine.
+
+| Option | Seconds for 64 MiB |
+|---|---|
+| Exact tokens | 57.8 |
+| A request covers up to 512 KiB | 9.0 |
+| Up to 1 MiB | 7.0, 6.7 |
+| **Up to 2 MiB** | 5.0, 7.4, 6.8, 5.1, 9.2, 10.2 |
+| Up to 8 MiB | 6.0 |
+| Up to 2 MiB, pinned for as long as the request has waited | 7.0, 4.3 |
+| The same with 4 MiB | 5.6, 4.1 |
+
+A larger window stops helping, because the writers take parts of it back before they are read, and each such hole costs another request. I expected the pin to remove the holes.
+It gained no more than the noise, and it delays writers by up to 50 ms, so it is only kept as `patches/reader-window-pin.patch`, on `4149b859`. There, about 250 reads still took over 3 ms. I did not find out why.
+
+The window is a quarter of the bytes read so far. A rank that reads its own region therefore revokes little of its neighbour's, and a reader that follows a log requests nothing beyond the known size.
+Reads above 128 KiB keep exact tokens, because one request already serves many bytes. The writers' rate fell by a quarter to 40% while the reader ran.
+
+The reader still takes 10 to 30 times as long as without a conflict. Left to try: request the next window in the background, so that its wait overlaps with the reading of this one.
