@@ -7,6 +7,6 @@ After 6 s, the command exits with 1: "is still up at ...; stop that block server
 
 **Regression:** none is known. A build from before the tested fixes also failed in 2 of 2 runs.
 
-**Open:** no fix was tried. One to try is to restart the command's deadline when the leader's epoch changes.
+**Fix:** the command restarts its deadline with each new term.
 
-**Test:** `test_stopped_block_server_is_replaced_during_a_change_of_the_leader` is expected to fail.
+**Test:** `test_stopped_block_server_is_replaced_during_a_change_of_the_leader`.

@@ -54,7 +54,10 @@ class ClusterManager::Implementation {
     environment.metrics.get_histogram("recovery_latency");
   }
 
-  DiskAdmissionControl& get_disk_admission() { return disk_admission_; }
+  void set_unused_disk_predicate(std::function<bool(DiskId)> is_unused) {
+    election_.set_unused_disk_predicate(is_unused);
+    disk_admission_.set_unused_disk_predicate(std::move(is_unused));
+  }
 
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.
   Task<> commit_as_leader(Incarnation leader, ViewCommitter::Change change) {
@@ -165,7 +168,7 @@ ClusterManager::ClusterManager(const Environment& environment, rpc::RpcServer& s
 ClusterManager::~ClusterManager() = default;
 
 void ClusterManager::set_unused_disk_predicate(std::function<bool(DiskId)> is_unused) {
-  implementation_->get_disk_admission().set_unused_disk_predicate(std::move(is_unused));
+  implementation_->set_unused_disk_predicate(std::move(is_unused));
 }
 
 Task<Epoch> ClusterManager::allocate_epoch(Incarnation leader) {

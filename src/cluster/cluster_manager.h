@@ -17,7 +17,8 @@ class ClusterManager {
   ClusterManager(const Environment& environment, rpc::RpcServer& server, std::string name);
   ~ClusterManager();
 
-  // A failed disk for which `is_unused` returns true holds no shard, and so delays no admission of a disk.
+  // A failed disk for which `is_unused` returns true holds no shard, and so delays no admission of a disk,
+  // and causes no handover.
   void set_unused_disk_predicate(std::function<bool(DiskId)> is_unused);
 
   // The following return after the commit. They never return if `leader` is not, or stops being, the leader.

@@ -26,6 +26,9 @@ class Election {
   // Polls the votes until `deadline`, because a client has not found the cluster manager, which may have
   // released them.
   void poll_votes_until(TimePoint deadline);
+  void set_unused_disk_predicate(std::function<bool(DiskId)> is_unused) {
+    candidate_.is_disk_unused = std::move(is_unused);
+  }
 
  private:
   Task<> run_campaigns();
@@ -53,7 +56,7 @@ class Election {
   const LeaseTiming timing_;
   rpc::RpcClient rpc_;
   ClusterRecord record_;
-  const Candidate candidate_;
+  Candidate candidate_;
   VoteClient votes_;
   StampRegistry& stamps_;
 

@@ -20,6 +20,8 @@ struct Candidate {
   rpc::RpcServer& server;
   rpc::RpcClient& rpc;
   ClusterRecord& record;
+  // See ClusterManager::set_unused_disk_predicate. Empty until the process runs the space manager.
+  std::function<bool(DiskId)> is_disk_unused{};
 };
 
 // An interval in which one process holds the cluster manager's lease without interruption, under one ballot.
@@ -59,6 +61,8 @@ class LeaderTerm final : private ViewPolicy {
   void expel_reported_member(Incarnation incarnation, std::string reason);
   // Ends the term with kIsolated, because a report suggests that another manager has better links.
   void request_handover();
+  // Counts the failure groups with a disk that is out of service, and has not been rebuilt elsewhere.
+  size_t count_missing_groups() const;
 
   bool has_pending_changes() const override;
   void update_view(ClusterView& view) override;
@@ -84,7 +88,7 @@ class LeaderTerm final : private ViewPolicy {
   TimePoint get_poll_deadline(int64_t max_wait_time) const;
 
   Environment environment_;
-  const Candidate candidate_;
+  const Candidate& candidate_;
   const LeaseTiming timing_;
   ViewCommitter committer_;
   const ClusterView& view_ = committer_.get_view();

@@ -200,6 +200,19 @@ Task<Result<proto::ReleaseLeaseReply>> LeaderTerm::handle(const proto::ReleaseLe
   co_return proto::ReleaseLeaseReply();
 }
 
+size_t LeaderTerm::count_missing_groups() const {
+  const DiskTable& table = view_.disk_table;
+  std::set<std::string_view> groups;
+  for (const DiskId disk : view_.list_unavailable_disks()) {
+    // Without replicas, the disk does not delay the start of the space manager, which knows its shards.
+    const bool is_rebuilt = view_.disks[disk].needs_rebuild && table.count_replicas(disk) == 0 &&
+                            (!candidate_.is_disk_unused || candidate_.is_disk_unused(disk));
+    if (!is_rebuilt && table.entries[disk].phase != DiskPhase::kRemoved)
+      groups.insert(table.entries[disk].failure_group);
+  }
+  return groups.size();
+}
+
 // LeaseTable::is_isolated covers the nodes and block servers that have reached this term, and then stopped.
 Task<Result<proto::ReportWaitingNodesReply>> LeaderTerm::handle(
     const proto::ReportWaitingNodesRequest& request) {
@@ -226,7 +239,7 @@ Task<Result<proto::ReportWaitingNodesReply>> LeaderTerm::handle(
       });
   if (serving_duration_ >= get_isolation_timeout(timing_) &&
       (missing_ids.size() > std::max<size_t>(renewing_count, 1) ||
-       (has_missing_disk && find_failed_groups(view_).size() > environment_.config.fault_tolerance)))
+       (has_missing_disk && count_missing_groups() > environment_.config.fault_tolerance)))
     request_handover();
   co_return proto::ReportWaitingNodesReply();
 }

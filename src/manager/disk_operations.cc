@@ -45,11 +45,13 @@ Task<Status> DiskOperations::add_disk(DiskEntry server, bool waits) {
 }
 
 Task<Status> DiskOperations::replace_disk(DiskEntry server, bool waits) {
-  // A block server that has just stopped still counts as up.
-  const TimePoint deadline =
-      environment_.runtime.get_time() + 2 * LeaseTiming(environment_.config).disk_down_timeout;
-  while (true) {
+  TimePoint deadline;
+  for (std::optional<uint64_t> term_id;;) {
     CO_RETURN_IF_ERROR(co_await refresh_view());
+    // A block server that has just stopped still counts as up, and each term restarts its timeout.
+    if (const uint64_t current_id = view_.stamp.get_id().term_id;
+        std::exchange(term_id, current_id) != current_id)
+      deadline = environment_.runtime.get_time() + 2 * LeaseTiming(environment_.config).disk_down_timeout;
     const std::optional<DiskId> disk = view_.disk_table.find_disk(server.name);
     if (!disk || view_.disk_table.entries[*disk].address == server.address) break;
     report_progress_({Step::kChangingAddress});

@@ -3,6 +3,7 @@
 import os
 import random
 import subprocess
+import time
 
 import pytest
 from disk_management_support import (ADDED, DISK_SIZE, add_server, append_server, edit_config,
@@ -284,3 +285,23 @@ def test_raw_device_is_formatted_and_added(loop_device, make_cluster):
     data = write_file(cluster, "data")
     cluster.kill("block-server-0")
     assert has_contents(cluster.mounts[1], "data", data)
+
+
+def test_stopped_block_server_is_replaced_during_a_change_of_the_leader(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=5, managers=2, fault_tolerance=1, disk_size="64MiB")
+    cluster.expects_clean_fsck = False
+    name = "block-server-1"
+    wait_until(lambda: get_status_report(cluster.config_path)["health"] == "healthy", timeout=20)
+    edit_config(cluster, get_address(cluster, name), select_address(cluster))
+    cluster.kill(name)
+    with subprocess.Popen(make_command("disk", "replace", cluster.config_path, name, "--no-wait"),
+                          stderr=subprocess.PIPE, text=True) as command:
+        try:
+            # The leader reports the disk as down after 3 s.
+            time.sleep(2)
+            cluster.kill(get_leader(cluster))
+            error_message = command.communicate(timeout=30)[1]
+        finally:
+            command.kill()
+            cluster.kill_all()
+    assert command.returncode == 0, error_message

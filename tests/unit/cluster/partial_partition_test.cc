@@ -189,6 +189,21 @@ TEST_F(DiskPartitionTest, DeadDiskCountsTowardTheHandover) {
   expect_failover_result(/*is_successor_leader=*/false, /*unavailable_disk_count=*/1);
 }
 
+TEST_F(DiskPartitionTest, RebuiltDiskCountsTowardTheHandoverOnlyWhileItHasShards) {
+  crash_block_server(4);
+  simulator_.run_for(3min);
+  ASSERT_EQ(cluster_.find_leader()->get_membership().get_view().disk_table.count_replicas(4), 0);
+  partition_from_successor(3);
+  expect_failover_result(/*is_successor_leader=*/true, /*unavailable_disk_count=*/2);
+  ClusterManager& manager = *successor_->get_context().cluster_manager;
+  manager.set_unused_disk_predicate([](DiskId disk) { return disk == 4; });
+  simulator_.run_for(1min);
+  EXPECT_EQ(simulator_.get_counter_total("probe_leader_isolated"), 0);
+  manager.set_unused_disk_predicate([](DiskId) { return false; });
+  simulator_.run_for(20s);
+  EXPECT_EQ(simulator_.get_counter_total("probe_leader_isolated"), 1);
+}
+
 TEST_F(DiskPartitionTest, PartitionWithinTheFaultToleranceCausesNoHandover) {
   partition_from_successor(3);
   expect_failover_result(/*is_successor_leader=*/true, /*unavailable_disk_count=*/1);
