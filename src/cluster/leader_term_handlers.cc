@@ -225,7 +225,11 @@ Task<Result<proto::ReportWaitingNodesReply>> LeaderTerm::handle(
             !GYREFS_GUARD(waiting_node_request_age));
   });
   size_t renewing_count = 0;
+  // Its expulsion would end its job, which costs more than a failover.
+  bool has_lapsed_node = false;
   for (const auto& [incarnation, member] : view_.members) {
+    has_lapsed_node |=
+        member.is_lapsed() && missing_ids.contains(member.join_id) && GYREFS_GUARD(lapse_handover);
     if (member.role == MemberRole::kManager) {
       missing_ids.erase(member.join_id);
     } else if (leases_.is_renewing(incarnation)) {
@@ -238,7 +242,7 @@ Task<Result<proto::ReportWaitingNodesReply>> LeaderTerm::handle(
         return disk && view_.disk_table.entries[*disk].has_address() && !caller_server_names_.contains(name);
       });
   if (serving_duration_ >= get_isolation_timeout(timing_) &&
-      (missing_ids.size() > std::max<size_t>(renewing_count, 1) ||
+      (has_lapsed_node || missing_ids.size() > std::max<size_t>(renewing_count, 1) ||
        (has_missing_disk && count_missing_groups() > environment_.config.fault_tolerance)))
     request_handover();
   co_return proto::ReportWaitingNodesReply();

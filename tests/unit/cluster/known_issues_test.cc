@@ -10,14 +10,6 @@ namespace {
 class KnownMembershipIssueTest : public ClusterScenario {};
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownMembershipIssueTest, testing::Values(1));
 
-TEST_P(KnownMembershipIssueTest, NodeThatLosesOnlyItsLinkToTheLeaderStaysAMember) {
-  const Incarnation node = cluster_.get_node(0).get_incarnation();
-  get_network().partition(cluster_.get_node(0).get_host(), get_leader().get_host());
-  checker_.run_for(30s);
-  const bool is_node_active = checker_.get_view().find_active_member(node) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_node_active), "is_node_active");
-}
-
 TEST_P(KnownMembershipIssueTest, StalledNodeWithAnEndlessKernelWaitIsExpelled) {
   const Incarnation node = cluster_.get_node(0).get_incarnation();
   KernelWait wait;

@@ -98,6 +98,21 @@ class LapseTest : public FileSystemFixture {
   Event unset_cancellation_;
 };
 
+TEST_F(LapseTest, NodeThatLosesOnlyItsLinkToTheLeaderResumesUnderAnotherOne) {
+  ASSERT_OK(node_.run(make_lock(node_, inode_)));
+  network_.partition(node_.get_host(), get_leader().get_host());
+  const TimePoint end_time = simulator_.get_time() + 3min;
+  while (simulator_.get_time() < end_time) {
+    const TimePoint start_time = simulator_.get_time();
+    ASSERT_OK(node_.run(make_append("a")));
+    ASSERT_LT(simulator_.get_time() - start_time, 10s);
+    simulator_.run_for(1s);
+  }
+  EXPECT_EQ(get_counter("expulsion_count"), 0);
+  EXPECT_EQ(simulator_.get_counter_total("committed_lapse_count"), 1);
+  EXPECT_EQ(simulator_.get_counter_total("probe_leader_isolated"), 1);
+}
+
 TEST_F(LapseTest, CallsOutlastAnIsolationWhileOtherNodesContinue) {
   ASSERT_OK(node_.run(make_write(0, "F")));
   const TimePoint start_time = simulator_.get_time();
