@@ -22,4 +22,6 @@ It gained no more than the noise, and it delays writers by up to 50 ms, so it is
 The window is a quarter of the bytes read so far. A rank that reads its own region therefore revokes little of its neighbour's, and a reader that follows a log requests nothing beyond the known size.
 Reads above 128 KiB keep exact tokens, because one request already serves many bytes. The writers' rate fell by a quarter to 40% while the reader ran.
 
+At a load average of 300, the old build took 59 s and the new one 9 to 15 s. The best run took 2.5 s: it made 139 token requests, which waited 8.4 ms each.
+
 The reader still takes 10 to 30 times as long as without a conflict. Left to try: request the next window in the background, so that its wait overlaps with the reading of this one.

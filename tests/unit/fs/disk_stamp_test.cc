@@ -254,7 +254,7 @@ TEST_F(DiskStampTest, NodeThatJoinedOnImagesWritesNothingToTheCurrentDisks) {
 TEST_F(DiskStampTest, RequestThatWaitsForTheFirstLeaseIsComparedWithItsStamp) {
   create_cluster(3);
   simulator_.run_for(5s);
-  TermHistory history = get_view(nodes_.front()).stamp;
+  block::DiskStamp history = get_view(nodes_.front()).stamp;
   stop_cluster();
   history.terms.push_back({.first_epoch = ++history.epoch, .id = 1});
   start_cluster(list_all_disks());
