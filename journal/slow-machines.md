@@ -48,6 +48,9 @@ The shaped network showed a further cause. The load was the larger of the CPU ut
 | The attenuation of a weight has the exponent 8, not 3 | Computed: the effective weight for 0.05 at 70% of the limit | 0.55 | 0.13 |
 | Read-ahead of the writer's next extent | 24 machines at 60 MB/s, 4 ms, 3 with 30 ms more: read-back, MB/s. This includes the first two changes. | 29.1 | 36.4, 37.0 |
 
+With 8 ranks on each mount, the same barrier and slow links gave 0.60 of the bound at `a8c91ce3`, because half of the payloads that were stored ahead went unused.
+With `write_prefetch_size = 0` it was 0.87.
+
 The sum also takes shards from a machine that is only distant. That is right while the others have capacity, and their CPU load or latency rises otherwise.
 
 ### The read-back
