@@ -112,6 +112,7 @@ Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const
 }
 
 Task<> run_splice_barrier(Environment environment, CallTracker& calls, InodeId inode) {
+  if (!calls.get_kernel_features().splices_cached_pages) co_return;
   environment.count_event("splice_barrier_count");
   Backoff backoff(environment.runtime, kPeerRetry);
   while (true) {

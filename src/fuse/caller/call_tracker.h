@@ -47,6 +47,7 @@ class CallTracker {
   Task<> set_deadline(Request& request, TaskGroup& request_tasks);
   // Precedes the `reply` to a request that has waited since `start_time`.
   void end_request(const Request& request, const Reply& reply, TimePoint start_time);
+  const KernelFeatures& get_kernel_features() const { return features_; }
   CallTimer& get_timer() { return timer_; }
 
   // The next methods are for a WRITE, or a READ that bypasses the page cache.

@@ -46,13 +46,14 @@ int raise_limit(const std::string& path, uint64_t page_count, spdlog::logger& lo
   return 0;
 }
 
+constexpr uint8_t kDirectByte = 1;
 constexpr Duration kProbePollInterval = 50us;
 constexpr uint64_t kProbeNodeId = FUSE_ROOT_ID + 1;
 
 // The file system has one file under every name. Each READ and WRITE has one byte.
-Reply make_probe_reply(uint32_t opcode) {
+Reply make_probe_reply(const fuse_in_header& header) {
   constexpr fuse_attr kAttributes{.size = kKiB, .mode = S_IFREG | S_IRUSR | S_IWUSR, .nlink = 1};
-  switch (opcode) {
+  switch (header.opcode) {
     case FUSE_INIT:
       return make_reply(fuse_init_out{.major = FUSE_KERNEL_VERSION, .minor = FUSE_KERNEL_MINOR_VERSION});
     case FUSE_LOOKUP:
@@ -62,7 +63,11 @@ Reply make_probe_reply(uint32_t opcode) {
     case FUSE_OPEN:
       return make_reply(fuse_open_out{.open_flags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES});
     case FUSE_READ:
-      return make_reply(uint8_t{0});
+      // The data tells whether it has passed through the page cache.
+      return make_reply(
+          (reinterpret_cast<const fuse_read_in*>(&header + 1)->read_flags & FUSE_READ_LOCKOWNER) != 0
+              ? kDirectByte
+              : uint8_t{0});
     case FUSE_WRITE:
       return make_reply(fuse_write_out{.size = 1});
     default:
@@ -137,6 +142,16 @@ Result<bool> probe_noappend_flag(int root) {
          errno != EOPNOTSUPP;
 }
 
+Result<bool> probe_splice_source(int root) {
+  ASSIGN_OR_RETURN(const int file, invoke_system_call(SYS_openat, root, "file", O_RDONLY));
+  std::array<int, 2> pipe{};
+  RETURN_IF_ERROR(invoke_system_call(SYS_pipe2, pipe.data(), O_NONBLOCK));
+  RETURN_IF_ERROR(invoke_system_call(SYS_splice, file, nullptr, pipe[1], nullptr, size_t{1}, 0));
+  uint8_t byte = 0;
+  RETURN_IF_ERROR(invoke_system_call(SYS_read, pipe[0], &byte, sizeof(byte)));
+  return byte != kDirectByte;
+}
+
 // The calling thread gets a private descriptor table, whose descriptors and mount end with the thread. That
 // table lacks `device`, so the kernel aborts the thread's request if the daemon is killed.
 Result<KernelFeatures> run_probe_calls(int device) {
@@ -147,6 +162,7 @@ Result<KernelFeatures> run_probe_calls(int device) {
   ASSIGN_OR_RETURN(features.advances_ring_offset, probe_ring_offset(root, O_RDWR));
   ASSIGN_OR_RETURN(features.advances_direct_ring_offset, probe_ring_offset(root, O_RDWR | O_DIRECT));
   ASSIGN_OR_RETURN(features.has_noappend_flag, probe_noappend_flag(root));
+  features.splices_cached_pages = probe_splice_source(root).value_or(true);
   return features;
 }
 
@@ -160,7 +176,7 @@ Result<KernelFeatures> serve_probe() {
   while (features.wait_for(kProbePollInterval) != std::future_status::ready) {
     if (read(device, request.data(), sizeof(request)) <= 0) continue;
     thread_ids.emplace(request[0].opcode, request[0].pid);
-    write_reply(device, request[0].unique, make_probe_reply(request[0].opcode)).IgnoreError();
+    write_reply(device, request[0].unique, make_probe_reply(request[0])).IgnoreError();
   }
   // Fails the FLUSH requests of the exiting thread.
   close(device);
@@ -211,9 +227,9 @@ KernelFeatures probe_kernel_features(uint32_t protocol_minor_version, spdlog::lo
   features.has_exec_update_lock = protocol_minor_version >= 32;
   logger.info(
       "kernel features: advances_ring_offset={} advances_direct_ring_offset={} has_noappend_flag={} "
-      "uses_ring_worker_for_writes={}",
+      "uses_ring_worker_for_writes={} splices_cached_pages={}",
       features.advances_ring_offset, features.advances_direct_ring_offset, features.has_noappend_flag,
-      features.uses_ring_worker_for_writes);
+      features.uses_ring_worker_for_writes, features.splices_cached_pages);
   return features;
 }
 

@@ -43,6 +43,8 @@ struct KernelFeatures {
   bool has_noappend_flag = true;
   // io_uring leaves each write without O_DIRECT to a worker thread, so none interrupts a system call.
   bool uses_ring_worker_for_writes = false;
+  // splice and sendfile use the page cache of a FOPEN_DIRECT_IO file, which needs the splice barrier.
+  bool splices_cached_pages = true;
   // If false, the members above are assumptions.
   bool is_probed = false;
   // execve takes the lock that a read of /proc/TID/stack needs only after the other threads of its process

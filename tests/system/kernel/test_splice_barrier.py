@@ -74,6 +74,18 @@ def test_append_to_a_cached_page_waits_for_each_runnable_holder_of_the_file(clus
             assert_barrier_has_waited()
 
 
+def test_probe_shows_whether_splice_uses_the_page_cache(make_cluster):
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3)
+    path = cluster.mounts[0] / "file"
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+        os.write(descriptor, b"a")
+        splice_page(descriptor)
+        os.write(descriptor, b"b")
+    statistics = cluster.get_stats(0)
+    assert cluster.has_kernel_feature("splices_cached_pages") == ("page_invalidation_count" in statistics)
+    assert cluster.has_kernel_feature("splices_cached_pages") == ("splice_barrier_count" in statistics)
+
+
 def test_append_waits_for_a_holder_that_is_no_descendant_of_the_opener(cluster):
     local_path, remote_path = cluster.get_paths("file")
     remote_path.write_bytes(b"x")
