@@ -123,6 +123,7 @@ Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_p
   Runtime& runtime = environment_.runtime;
   std::ranges::sort(writers, {}, &Writer::last_write_time);
   std::vector<uint32_t> thread_ids;
+  thread_ids.reserve(writers.size());
   for (const auto& writer : writers) thread_ids.push_back(writer->thread_id);
   const auto find_writes = [inode, thread_ids](const CallerThread& observer) -> Result<Findings> {
     Findings findings;
@@ -154,7 +155,7 @@ Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_p
 Task<> WritePrefetcher::prefetch_write(Writer& writer, QueuedWrite write) {
   Runtime& runtime = environment_.runtime;
   const Semaphore::Permit memory = co_await memory_.acquire(write.size);
-  Semaphore::Permit transfer = co_await transfers_.acquire(write.size);
+  Semaphore::Permit transfer = co_await transfers_.acquire();
   if (writer.has_request) co_return;
   const auto copy_data = [write](const CallerThread& thread) -> Result<Buffer> {
     const Buffer data = Buffer::allocate(write.size);

@@ -69,9 +69,10 @@ class WritePrefetcher {
   Environment environment_;
   fs::Node& node_;
   CallTracker& calls_;
-  // Both count bytes: those that the daemon holds, and those that it is copying or storing.
+  // Counts the bytes of the copies.
   Semaphore memory_{environment_.config.write_prefetch_size};
-  Semaphore transfers_{32 * kMiB};
+  // Counts the writes that are being copied or stored. More would only lengthen the queues of the network.
+  Semaphore transfers_{4};
   std::map<NodeId, std::shared_ptr<FileState>> files_;
   TaskGroup tasks_;
 };
