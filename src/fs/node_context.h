@@ -11,6 +11,7 @@
 
 namespace gyrefs::fs {
 
+class HolderCalls;
 class QuotaClient;
 
 // The services of one incarnation on which the file system is built. Copied freely.
@@ -22,6 +23,7 @@ struct NodeContext : Environment {
   RequestLeases& request_leases;
   MetadataAdmission& metadata_admission;
   QuotaClient& quotas;
+  HolderCalls& holders;
 
   // Fails once the deadline of Node::run has passed. A change needs ChangeAdmission before it takes effect.
   Task<Status> check_deadline() const {

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/timeouts.h"
-#include "fs/client/holder_call.h"
+#include "fs/client/holder_calls.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fs {
@@ -30,6 +30,7 @@ size_t count_recovered_members(const cluster::ClusterView& view) {
 DirectoryWatches::DirectoryWatches(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes)
     : context_(context), inodes_(inodes), service_(context, server), tasks_(context.tasks) {
   service_.add_method(this, &DirectoryWatches::answer_notice);
+  context_.holders.add_method<proto::DirectoryNotice, proto::DirectoryNoticeReply>("directory_notice_count");
   tasks_.spawn(report_recovered_members());
 }
 
@@ -75,9 +76,7 @@ Task<std::set<Incarnation>> DirectoryWatches::list_other_watchers(InodeId direct
   if (!context_.tokens.get_held_range(key, token::TokenMode::kWrite, 0).is_empty())
     co_return std::set<Incarnation>();
   context_.count_event("watcher_listing_count");
-  std::set<Incarnation> watchers = co_await context_.tokens.list_holders(key, token::TokenMode::kRead);
-  watchers.erase(context_.membership.get_incarnation());
-  co_return watchers;
+  co_return co_await context_.holders.list_other_holders(key);
 }
 
 Task<Result<std::shared_ptr<MovePermit>>> DirectoryWatches::get_move_permit(KernelLocks locks) {
@@ -185,14 +184,11 @@ Task<> DirectoryWatches::notify_watchers(const proto::DirectoryChangeReply& chan
                                          std::vector<std::string> names) {
   proto::DirectoryNotice notice;
   notice.mutable_names()->Add(names.begin(), names.end());
-  std::vector<Task<std::optional<proto::DirectoryNoticeReply>>> calls;
+  std::vector<Task<std::vector<proto::DirectoryNoticeReply>>> calls;
   for (const InodeId directory : change.moved_directories()) {
     notice.set_inode(directory);
-    for (const Incarnation watcher : co_await list_other_watchers(directory)) {
-      context_.count_event("directory_notice_count");
-      calls.push_back(
-          call_holder<proto::DirectoryNoticeReply>(context_, watcher, notice, HolderCall::kToWatcher));
-    }
+    const std::set<Incarnation> watchers = co_await list_other_watchers(directory);
+    calls.push_back(context_.holders.call_nodes<proto::DirectoryNoticeReply>(watchers, notice));
   }
   co_await collect_all(context_.runtime, std::move(calls));
 }

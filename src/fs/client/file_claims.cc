@@ -1,6 +1,6 @@
 #include "fs/client/file_claims.h"
 
-#include "fs/client/holder_call.h"
+#include "fs/client/holder_calls.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fs {
@@ -29,13 +29,8 @@ Task<bool> recall_claims(const NodeContext& context, InodeId inode, FileUse use,
   proto::ClaimRecall recall;
   recall.set_inode(inode);
   recall.set_is_execution(use == FileUse::kExecute);
-  std::vector<Task<std::optional<proto::ClaimRecallReply>>> calls;
-  for (const Incarnation holder : holders) {
-    context.count_event("claim_recall_count");
-    calls.push_back(call_holder<proto::ClaimRecallReply>(context, holder, recall, HolderCall::kToWatcher));
-  }
-  const auto replies = co_await collect_all(context.runtime, std::move(calls));
-  co_return std::ranges::any_of(replies, [](const auto& reply) { return reply && reply->is_claimed(); });
+  const auto replies = co_await context.holders.call_nodes<proto::ClaimRecallReply>(holders, recall);
+  co_return std::ranges::any_of(replies, &proto::ClaimRecallReply::is_claimed);
 }
 
 // Acquires the token of `use`, and then recalls that of the other use. Returns true if a holder has a claim.
@@ -86,6 +81,7 @@ Task<Result<FileClaim>> claim_file(NodeContext context, InodeReference inode, Fi
 FileClaimService::FileClaimService(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes)
     : context_(context), inodes_(inodes), service_(context, server) {
   service_.add_method(this, &FileClaimService::answer_recall);
+  context_.holders.add_method<proto::ClaimRecall, proto::ClaimRecallReply>("claim_recall_count");
 }
 
 Task<Result<proto::ClaimRecallReply>> FileClaimService::answer_recall(const proto::ClaimRecall& recall,

@@ -1,13 +1,13 @@
 #include "fs/client/owner_notifier.h"
 
-#include "fs/client/holder_call.h"
-#include "runtime/combinators.h"
+#include "fs/client/holder_calls.h"
 
 namespace gyrefs::fs {
 
 OwnerNotifier::OwnerNotifier(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes)
     : context_(context), inodes_(inodes), service_(context, server) {
   service_.add_method(this, &OwnerNotifier::answer_notice);
+  context_.holders.add_method<proto::OwnerNotice, proto::OwnerNoticeReply>("owner_notice_count");
 }
 
 // A chown that changes nothing notifies too, because it may have overtaken the notices of an equal one.
@@ -19,14 +19,9 @@ Task<> OwnerNotifier::notify_holders(Attributes attributes) {
   notice.set_mode(attributes.mode);
   notice.set_user_id(attributes.user_id);
   notice.set_group_id(attributes.group_id);
-  std::vector<Task<std::optional<proto::OwnerNoticeReply>>> calls;
-  for (const Incarnation holder : co_await context_.tokens.list_holders(
-           {attributes.inode, token::TokenKind::kOpen}, token::TokenMode::kRead)) {
-    if (holder == context_.membership.get_incarnation()) continue;
-    context_.count_event("owner_notice_count");
-    calls.push_back(call_holder<proto::OwnerNoticeReply>(context_, holder, notice, HolderCall::kToWatcher));
-  }
-  co_await collect_all(context_.runtime, std::move(calls));
+  const std::set<Incarnation> nodes =
+      co_await context_.holders.list_other_holders({attributes.inode, token::TokenKind::kOpen});
+  co_await context_.holders.call_nodes<proto::OwnerNoticeReply>(nodes, notice);
 }
 
 Task<Result<proto::OwnerNoticeReply>> OwnerNotifier::answer_notice(const proto::OwnerNotice& notice,

@@ -3,16 +3,12 @@
 #include <set>
 
 #include "fs/client/flusher.h"
-#include "fs/client/notice_relays.h"
 
 namespace gyrefs::fs {
 
 class SizeSuspender;
 
-// Sends, relays and answers the notices of metanodes: announcements of a size, and recalls of a delegation.
-//
-// A notice for many nodes passes through one node of each group, which NoticeRelays chooses. A relay
-// keeps no state and never retries: the metanode itself calls each node whose reply is missing.
+// Sends and answers the notices of metanodes: announcements of a size, and recalls of a delegation.
 class SizeNotifier {
  public:
   using Replies = std::vector<proto::SizeNoticeReply>;
@@ -48,11 +44,6 @@ class SizeNotifier {
   uint64_t allocate_watch_sequence() { return ++watch_sequence_; }
 
  private:
-  Task<> notify_group(std::vector<Incarnation> nodes, const proto::SizeNotice& notice, Replies& replies);
-  Task<> notify_node(Incarnation node, const proto::SizeNotice& notice, Replies& replies);
-  Task<Result<proto::RelayNoticeReply>> relay_notice(const proto::RelayNoticeRequest& request,
-                                                     rpc::CallContext&);
-  Task<> forward_notice(Incarnation node, const proto::SizeNotice& notice, proto::RelayNoticeReply& relayed);
   Task<> wait_for_admitted_changes(InodeReference inode);
   Task<Result<proto::SizeNoticeReply>> answer_notice(const proto::SizeNotice& notice, rpc::CallContext&);
 
@@ -60,7 +51,6 @@ class SizeNotifier {
   InodeCache& inodes_;
   Flusher& flusher_;
   SizeSuspender& suspender_;
-  NoticeRelays relays_{context_};
   uint64_t watch_sequence_ = 0;
   rpc::RpcService service_;
 };

@@ -21,8 +21,8 @@ class SizeSuspender {
   // kernel's size is suspended meanwhile.
   void handle_stalled_change(InodeReference inode);
   // Stops watching `inode` if this node is slow, or if Config::use_size_marker is set and announcements are
-  // frequent.
-  void count_announcement(InodeReference inode);
+  // frequent. `is_network_slow` is the verdict of the metanode.
+  void count_announcement(InodeReference inode, bool is_network_slow);
 
  private:
   Task<> suspend_watch(InodeReference inode, SuspensionCause cause);

@@ -4,7 +4,8 @@
 
 namespace gyrefs::fs {
 
-// Finds out whether this process is slow: its event loop has spent most of the last seconds in long stalls.
+// Finds out whether this process is slow: its event loop has spent most of the last seconds in long stalls,
+// or a metanode has found that its network delays every announcement.
 // Neither one long pause nor the short delays of a saturated machine count.
 class SlownessDetector {
  public:
@@ -13,7 +14,9 @@ class SlownessDetector {
 
   // Samples the event loop for some seconds from now, and then for as long as it stalls.
   void extend_measurement();
-  bool is_slow() const { return is_slow_; }
+  // A node that does not watch cannot see the end of that state, so it lasts for a fixed time.
+  void record_slow_network() { slow_network_end_ = runtime_.get_time() + 1min; }
+  bool is_slow() const { return is_slow_ || runtime_.get_time() < slow_network_end_; }
 
  private:
   Task<> measure_stalls();
@@ -22,6 +25,7 @@ class SlownessDetector {
   // Empty while measure_stalls is not running.
   std::optional<TimePoint> measurement_end_;
   bool is_slow_ = false;
+  TimePoint slow_network_end_ = TimePoint::min();
   TaskGroup tasks_;
 };
 

@@ -1,8 +1,26 @@
 #include "fs/metanode/size_announcer.h"
 
 #include "base/check.h"
+#include "fs/client/holder_calls.h"
 
 namespace gyrefs::fs {
+namespace {
+
+// A watcher is slow if this many consecutive announcements have taken this long, without the time that it has
+// needed for its kernel. One pause delays only those that are in flight.
+constexpr uint32_t kSlowAnswerCount = 4 * SizeAnnouncer::kMaxPendingCount;
+constexpr Duration kSlowAnswerLatency = 50ms;
+
+// If many watchers seem slow, the cause is the metanode or the whole network.
+void add_slow_watchers(const SizeState& state, proto::SizeNotice& notice) {
+  for (const auto& [node, count] : state.slow_answer_counts) {
+    if (count >= kSlowAnswerCount) notice.add_slow_watchers(node);
+  }
+  if (static_cast<size_t>(notice.slow_watchers_size()) > 1 + state.watchers.size() / 4)
+    notice.clear_slow_watchers();
+}
+
+}  // namespace
 
 Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller,
                                     SizeVersion version, FileTime change_time) {
@@ -42,6 +60,7 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
   proto::SizeNotice notice = state->make_notice(id, state->sent_version.generation);
   notice.set_size(state->size);
   state->shown_time.serialize(notice);
+  add_slow_watchers(*state, notice);
   for (auto watcher = state->watchers.begin(); watcher != state->watchers.end();) {
     if (const Incarnation node = watcher++->first; !context_.is_active(node)) state->remove_watcher(node);
   }
@@ -53,7 +72,7 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
   }
   // Each of many writers below the new size would otherwise send a report, only to wait for its reply.
   if (has_new_size && state->announcement_start_time < state->concurrent_streams_end_time &&
-      get_notice_group_size(context_.config, nodes.size()) > 1) {
+      get_relay_group_size(context_.config, nodes.size()) > 1) {
     notice.set_has_confirmation(true);
     state->required_confirmation = state->sent_version;
   }
@@ -71,7 +90,15 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
 Task<> SizeAnnouncer::run_announcement(std::shared_ptr<SizeState> state, std::set<Incarnation> nodes,
                                        proto::SizeNotice notice) {
   const TimePoint start_time = context_.runtime.get_time();
-  for (const auto& reply : co_await notifier_.notify_nodes(nodes, notice)) state->update_watcher(reply);
+  for (const auto& reply : co_await notifier_.notify_nodes(nodes, notice)) {
+    if (context_.holders.get_last_latency(reply.node()) - reply.handling_microseconds() * 1us >=
+        kSlowAnswerLatency) {
+      ++state->slow_answer_counts[reply.node()];
+    } else {
+      state->slow_answer_counts.erase(reply.node());
+    }
+    state->update_watcher(reply);
+  }
   const SizeVersion version{notice.generation(), notice.size()};
   state->announced = std::max(state->announced, version);
   state->announced_time = std::max(state->announced_time, FileTime::parse(notice));

@@ -577,6 +577,31 @@ TEST_F(SizeSuspensionTest, BusyOrPausedWatcherIsNotSlow) {
   EXPECT_EQ(get_count("slow_watcher_marker_count") + get_count("voluntary_size_marker_count"), 0);
 }
 
+TEST_F(SizeSuspensionTest, WatcherBehindASlowLinkStopsDelayingExtensions) {
+  // The role would leave a node that has never opened the file.
+  metanode_.get_handle(inode_, OpenMode::kUnreadable);
+  network_.get_options().bytes_per_second_by_receiver[watcher_.get_host()] = 400;
+  while (!kernel_.is_suspended(inode_) && size_ < kInitialSize + 40) extend_file();
+  ASSERT_TRUE(kernel_.is_suspended(inode_));
+  extend_file();
+  const TimePoint start_time = simulator_.get_time();
+  for (int count = 0; count < 10; ++count) extend_file();
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+  network_.get_options().bytes_per_second_by_receiver.clear();
+  simulator_.run_for(1min);
+  expect_resumed_watch();
+}
+
+TEST_F(SizeSuspensionTest, NoWatcherIsSlowIfTheWholeNetworkIs) {
+  metanode_.get_handle(inode_, OpenMode::kUnreadable);
+  for (TestNode* node : {&first_writer_, &second_writer_})
+    ASSERT_OK(node->run([&](FileSystem& fs) { return fs.open(inode_); }));
+  network_.get_options() = {.minimum_latency = 30ms, .maximum_latency = 31ms};
+  for (int count = 0; count < 50; ++count) extend_file();
+  network_.get_options() = {};
+  EXPECT_EQ(get_count("slow_watcher_marker_count"), 0);
+}
+
 TEST_F(SizeSuspensionTest, EachVoluntarySuspensionNeedsTwiceAsManyAnnouncements) {
   simulator_.get_config().use_size_marker = true;
   for (const uint64_t expected_count : {3, 6, 12}) {
