@@ -72,6 +72,8 @@ Task<Status> WritePrefetcher::run_write(const Request& request, fs::FileHandle f
   const std::shared_ptr<Writer> writer = state->writers.at(request.header.pid);
   writer->has_request = true;
   writer->last_offset = input.offset;
+  // The kernel has chosen the mode of the lock before the wait, however far the size has risen since.
+  may_extend |= writer->prefetch != nullptr;
   if (may_extend) {
     ++state->extension_count;
     state->extension_started.notify_all();

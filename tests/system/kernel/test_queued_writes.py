@@ -4,6 +4,7 @@ import json
 import os
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -12,6 +13,7 @@ from harness import MIB, open_descriptor, run_concurrently, wait_until
 
 pytestmark = pytest.mark.sanitizer
 REGION_SIZE = MIB + 17
+BLOCK_SERVERS = [f"block-server-{index}" for index in range(3)]
 
 
 def get_count(path, name):
@@ -47,7 +49,7 @@ def test_queued_write_uses_its_stored_payload_only_if_its_buffer_is_unchanged(ma
         with open_descriptor(path, os.O_RDWR) as descriptor:
             all_opened.wait()
             start_events[rank].wait()
-            return write_functions[rank](descriptor, regions[rank], rank * REGION_SIZE)
+            return write_functions[rank](descriptor, regions[rank], (len(regions) - 1 - rank) * REGION_SIZE)
 
     with open_descriptor(watcher_path, os.O_RDONLY), ThreadPoolExecutor(len(regions)) as executor:
         # The first write then waits for no token of the paused node, but only for its answer to the size.
@@ -64,13 +66,17 @@ def test_queued_write_uses_its_stored_payload_only_if_its_buffer_is_unchanged(ma
                 event.set()
             wait_until(lambda: get_count(path, "prepared_write_count") == len(regions) - 1)
             regions[-1][-1] ^= 0xff
+            # The other writes end below the size that the first has set. Their payloads must outlast a stall.
+            cluster.pause(*BLOCK_SERVERS)
+            cluster.resume("node-1")
+            time.sleep(1.5)
         finally:
             for event in start_events:
                 event.set()
-            cluster.resume("node-1")
+            cluster.resume("node-1", *BLOCK_SERVERS)
         assert list(results) == [REGION_SIZE] * len(regions)
-    assert watcher_path.read_bytes() == b"".join(regions)
-    wait_until(lambda: get_count(path, "unused_prepared_write_count") == 1)
+    assert watcher_path.read_bytes() == b"".join(reversed(regions))
+    assert get_count(path, "unused_prepared_write_count") == 1
 
 
 def test_ranks_that_reuse_their_buffers_extend_one_file_from_two_mounts(make_cluster):
