@@ -20,6 +20,10 @@ BlockingThreadPool::QueueId get_prefetch_queue(uint32_t user_id) {
   return BlockingThreadPool::kFirstPrefetchQueue + user_id;
 }
 
+bool has_queued_write(const auto& writers) {
+  return std::ranges::any_of(writers, [](const auto& entry) { return entry.second->prefetch != nullptr; });
+}
+
 }  // namespace
 
 Result<std::optional<QueuedWrite>> find_queued_write(const CallerThread& thread, InodeId inode) {
@@ -49,7 +53,10 @@ void WritePrefetcher::add_writer(const Request& request, NodeId node_id, uint64_
   std::shared_ptr<FileState>& state = files_[node_id];
   if (state == nullptr) state = std::make_shared<FileState>();
   std::shared_ptr<Writer>& writer = state->writers[request.header.pid];
-  if (writer == nullptr) writer = std::make_shared<Writer>();
+  if (writer == nullptr) {
+    writer = std::make_shared<Writer>();
+    writer->last_write_time = writer->idle_start_time = environment_.runtime.get_time();
+  }
   writer->thread_id = request.header.pid;
   writer->user_id = request.header.uid;
   writer->file_number = file_number;
@@ -73,9 +80,9 @@ Task<Status> WritePrefetcher::run_write(const Request& request, fs::FileHandle f
   writer->has_request = true;
   writer->last_offset = input.offset;
   // The kernel has chosen the mode of the lock before the wait, however far the size has risen since.
-  may_extend |= writer->prefetch != nullptr;
+  may_extend |= has_queued_write(state->writers);
   if (may_extend) {
-    ++state->extension_count;
+    if (state->extension_count++ == 0) begin_burst(*state);
     state->extension_started.notify_all();
     if (state->writers.size() > 1 && environment_.config.write_prefetch_size > 0 &&
         !std::exchange(state->has_search_task, true))
@@ -84,7 +91,7 @@ Task<Status> WritePrefetcher::run_write(const Request& request, fs::FileHandle f
   const absl::Cleanup end_write = [&] {
     writer->has_request = false;
     writer->prefetch.reset();
-    writer->last_write_time = environment_.runtime.get_time();
+    writer->last_write_time = writer->idle_start_time = environment_.runtime.get_time();
     writer->inspection_time = writer->last_write_time + kMinInspectionDelay;
     if (!may_extend) return;
     --state->extension_count;
@@ -93,9 +100,20 @@ Task<Status> WritePrefetcher::run_write(const Request& request, fs::FileHandle f
   co_return co_await write;
 }
 
+// After a barrier, all ranks write at once, however long each has been idle. One that misses a whole burst
+// has probably stopped writing.
+void WritePrefetcher::begin_burst(FileState& state) const {
+  if (has_queued_write(state.writers)) return;
+  const TimePoint now = environment_.runtime.get_time();
+  for (const auto& [thread_id, writer] : state.writers) {
+    if (state.has_search_task && writer->idle_start_time != writer->last_write_time) continue;
+    writer->idle_start_time = now;
+    writer->inspection_time = now + kMinInspectionDelay;
+  }
+}
+
 Task<> WritePrefetcher::search_writers(InodeId inode, std::shared_ptr<FileState> state) {
   Runtime& runtime = environment_.runtime;
-  const TimePoint start_time = runtime.get_time();
   while (state->extension_count > 0 ||
          co_await state->extension_started.wait_until(state->extension_end_time + kIdleTimeout)) {
     // A user can block only the inspections of its own threads.
@@ -106,8 +124,7 @@ Task<> WritePrefetcher::search_writers(InodeId inode, std::shared_ptr<FileState>
       if (writer->inspection_time <= runtime.get_time()) due_writers[writer->user_id].push_back(writer);
       next_time = std::min(next_time, writer->inspection_time);
     }
-    for (auto& [user_id, writers] : due_writers)
-      co_await inspect_writers(inode, std::move(writers), start_time);
+    for (auto& [user_id, writers] : due_writers) co_await inspect_writers(inode, std::move(writers));
     std::erase_if(state->writers,
                   [](const auto& entry) { return entry.second->inspection_time == TimePoint::max(); });
     if (due_writers.empty()) co_await state->extension_started.wait_until(next_time);
@@ -119,8 +136,7 @@ Task<> WritePrefetcher::search_writers(InodeId inode, std::shared_ptr<FileState>
 }
 
 // `writers` belong to one user. One that cannot be inspected gets the inspection_time TimePoint::max().
-Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers,
-                                        TimePoint search_start_time) {
+Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers) {
   using Findings = std::vector<Result<std::optional<QueuedWrite>>>;
   Runtime& runtime = environment_.runtime;
   std::ranges::sort(writers, {}, &Writer::last_write_time);
@@ -141,7 +157,7 @@ Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_p
   for (size_t index = 0; index < writers.size(); ++index) {
     Writer& writer = *writers[index];
     if (writer.has_request || writer.last_write_time >= start_time) continue;
-    const Duration idle_duration = start_time - std::max(search_start_time, writer.last_write_time);
+    const Duration idle_duration = start_time - std::min(start_time, writer.idle_start_time);
     const Duration delay = std::clamp(idle_duration / 4, kMinInspectionDelay, kMaxInspectionDelay);
     writer.inspection_time = findings[index].ok() ? runtime.get_time() + delay : TimePoint::max();
     const std::optional<QueuedWrite> write = findings[index].value_or(std::nullopt);

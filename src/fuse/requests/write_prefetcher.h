@@ -48,6 +48,9 @@ class WritePrefetcher {
     // The offset and the end time of its last write. Ranks tend to queue in the order of those times.
     std::optional<uint64_t> last_offset;
     TimePoint last_write_time = TimePoint::min();
+    // Its next write is expected from this time on: its last write, or the start of the first burst after
+    // that.
+    TimePoint idle_start_time = TimePoint::min();
     TimePoint inspection_time = TimePoint::min();
     // Runs prefetch_write, until the end of the thread's next write.
     std::unique_ptr<TaskGroup> prefetch;
@@ -61,9 +64,9 @@ class WritePrefetcher {
     bool has_search_task = false;
   };
 
+  void begin_burst(FileState& state) const;
   Task<> search_writers(InodeId inode, std::shared_ptr<FileState> state);
-  Task<> inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers,
-                         TimePoint search_start_time);
+  Task<> inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers);
   Task<> prefetch_write(Writer& writer, QueuedWrite write);
 
   Environment environment_;
