@@ -55,10 +55,23 @@ an address space are another workload. One machine has too few process ids for 8
 
 An independent, model-labelled trial ran remote renames, unlinks, `chmod`, truncations and a node kill beside over 30,000 reused lookups in each fault-free run, and found no stale result.
 
-## Not done
-
 The chosen lookup was merged as `e0c78bdf`, and reverted as a suspect for [a wrong result](bugs/zeros-during-marker-transitions.md). That failure then occurred without it, so it
 was applied again. The figures above include it.
 
-Both targets of 3 s are missed, and neither run was profiled. At 700 x 24 the whole job is slow and varies by a factor of 2.4, so the opens may only be queued behind the writes.
-One untested lead: each `O_RDWR` open sends the file's metanode two exact queries of its own, which a node could share now that its lookups are no longer serial.
+## The other queries of an open
+
+Each rank still made three exact queries: the GETATTR of the permission check for each file, and one in the OPEN of the checkpoint. Each commits the times, behind the write batches of the ranks that started earlier.
+With 128 x 24 ranks on a saturated machine, the metanode's requests took 210 to 260 ms on average.
+
+| Change | Result |
+|---|---|
+| Equal queries of a node share a call, and [they recall fewer delegations](stat-during-extension.md) | The metanode got 21,900 requests instead of 31,600 (128 x 24, one run). The last open did not gain: 3.67, 3.84 and 3.78 s against 3.93, 3.99 and 3.02 s for 192 x 128, and 12 and 16 s against 12 and 31 s for 700 x 24, alternating on an idle machine. |
+| A GETATTR inside `openat` reuses the attributes as the LOOKUP does, and an OPEN beside another reader fetches no size | Only a node's first open of a file waits for its metanode. With both rows and the other speed work of this version, the last open of 32 x 64 ranks took 0.50 s against 0.71 s (one pair, on a busy machine). It has not been timed at 192 x 128 or 700 x 24. |
+
+The first, cold run of 700 x 24 failed with EIO in an `open` for both versions of the first row. Its cause is unknown.
+On 253 machines with both changes, the slowest open took 0.82 s with 4 ranks, and 1.0 s with one (one run each). `d6fd493` took 23 s with 4 ranks.
+
+## Not done
+
+The whole job of 700 x 24 ranks makes only about 2,200 writes a second. At 128 x 24 on disks of 512 MiB, a write of 4 KiB waited 280 to 470 ms for its metadata reservation: 12,288 writes caused 55,000 to 62,000
+reservation requests, of which over 15,000 were refused. Such a write fills no row, so it passes through the writer's log, the metanode's log and a page of the block map. That load is what delays a late node's first open.
