@@ -56,7 +56,7 @@ A slow watcher that writes nothing is different: a monitor at another site delay
 seemed to prove nothing. It does with three conditions: the watcher subtracts the time for its kernel, 32 consecutive answers take 50 ms, and at most a quarter of the other watchers are that slow.
 Machines with 60% of steal time have round trips of about 20 ms, and stay watchers. They are also the slowest writers, so dropping them would not end the job earlier.
 
-Only the simulator has tested that rule.
+In the shaped network with 2 of 22 machines 60 ms away, two markers were set, and every byte was verified. The gain was not timed.
 
 The interval between overlapping announcements was 20 ms for any number of watchers, which added up to 20 ms to an append beside one monitor. It is now 0.25 ms for each watcher, up to 20 ms. That was not measured alone.
 
