@@ -32,7 +32,7 @@ Task<bool> NodeInstance::inherit_session_state(SessionState state) {
   std::erase_if(state.handles.files,
                 [&](const auto& entry) { return unclaimed_inodes.contains(entry.second.first); });
   co_await files_.inherit_handles(std::move(state.handles));
-  co_return unclaimed_inodes.empty();
+  co_return std::ranges::all_of(results, std::identity());
 }
 
 Task<bool> NodeInstance::inherit_claim(SessionState::Claim claim) {
