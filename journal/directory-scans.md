@@ -36,4 +36,4 @@ The rest of a scan's time is in FUSE requests, so 20,000 files/s need timeouts i
 - Attribute timeouts for directories remove the GETATTR of each path step, but `CallTimer`, `MountGuard::begin_path_step`, `EntryTracker::wait_before_retry` and `ThreadState::find_rename_source` all take that request for the start of a step.
   Without it, the lookups of two unrelated calls look like those of a rename. These need another signal first.
 - `PageCacheTracker` assumes that each open drops the pages, and forgets them at the last close. `FOPEN_KEEP_CACHE` needs both changed, and the supervisor must then know every node id with pages, not only the open ones.
-- Cached reads must be limited to files without a writer, as [for older kernels](shared-mappings.md#read-only-mappings-on-older-kernels): each append waits for the splice barrier of a reader that has the last page.
+- Cached reads must be limited to files without a writer, as [for read-only mappings](shared-mappings.md#result). Even then, a reader that has opened the file before its writer sees torn reads, and makes each append wait for the splice barrier.

@@ -124,6 +124,10 @@ struct Config {
   bool use_direct_io = true;
   // A change sets a file's time back if that leads the node's clock by more than this.
   Duration max_clock_skew = 1s;
+  // Permits MAP_SHARED on O_RDONLY descriptors, for numpy.memmap and similar readers. Off because those
+  // descriptors then read through the page cache: a read can see a part of a write, and slows later appends.
+  // Turn it on for nodes whose programs map finished files. See journal/shared-mappings.md.
+  bool allow_read_only_mappings = false;
   // Cleared by the mount option noatime. No key of the file sets it.
   bool updates_access_times = true;
   // A node stops watching a file that grows frequently, so that O_RDWR writers wait for no size announcement

@@ -75,6 +75,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"use_direct_io"},
     {"max_clock_skew"},
     {"use_size_marker"},
+    {"allow_read_only_mappings"},
     {"token_policy"},
 });
 

@@ -10,9 +10,6 @@ Task<> RevokePreparer::prepare_revoke(token::TokenKey key, Range range, token::T
     co_return co_await owner_.close(key.inode);
   }
   const InodeReference inode = inodes_.find(key.inode);
-  bool are_pages_dropped = false;
-  if (inode != nullptr && key.kind == token::TokenKind::kData && GYREFS_GUARD(revoke_writeback))
-    are_pages_dropped = co_await inodes_.write_back_pages(inode, range);
   // A new metanode looks for dirty writes, delegations and watchers among the holders of the open token.
   if (inode != nullptr && (key.kind == token::TokenKind::kData || key.kind == token::TokenKind::kOpen)) {
     if (GYREFS_GUARD(revoke_flush)) co_await flusher_.flush(inode);
@@ -27,8 +24,7 @@ Task<> RevokePreparer::prepare_revoke(token::TokenKey key, Range range, token::T
     inode->drop_size(range);
     inode->contents.mappings.erase(range);
   }
-  // A second invalidation would wait for the READs that now wait for this revoke.
-  if (!are_pages_dropped) co_await inodes_.invalidate_pages(key.inode, range);
+  co_await inodes_.invalidate_pages(key.inode, range);
 }
 
 }  // namespace gyrefs::fs

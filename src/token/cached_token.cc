@@ -108,7 +108,7 @@ void CachedToken::mark_revoked(Range range, TokenMode retained_mode) {
 
 // A request goes to the server only when nothing local blocks it, so that its grant can be pinned on arrival.
 void CachedToken::serve_waiter(PinRequest& waiter) {
-  if (has_local_conflict(waiter.local_mode, waiter.range, &waiter)) {
+  if (has_local_conflict(waiter.mode, waiter.range, &waiter)) {
     if (waiter.policy != AcquirePolicy::kWait) finish_waiter(waiter, PinRequest::State::kDenied);
   } else if (is_being_revoked(waiter.mode, waiter.range)) {
     if (waiter.policy == AcquirePolicy::kIfUncontended) finish_waiter(waiter, PinRequest::State::kDenied);
@@ -210,7 +210,7 @@ Task<> CachedToken::run_revocation(std::list<Revocation>::iterator revocation) {
 bool CachedToken::has_local_conflict(TokenMode mode, Range range, const PinRequest* position) const {
   if (key_.kind == TokenKind::kMetanode) return false;
   const auto is_conflict = [&](const PinRequest& other) {
-    return are_conflicting(mode, other.local_mode) && range.overlaps(other.range);
+    return are_conflicting(mode, other.mode) && range.overlaps(other.range);
   };
   const auto end = position == nullptr ? waiters_.end() : waiters_.iterator_to(*position);
   return std::ranges::any_of(pins_, is_conflict) || std::any_of(waiters_.begin(), end, is_conflict);

@@ -21,8 +21,6 @@ struct PinRequest : ListHook {
   ~PinRequest();
 
   TokenMode mode;
-  // Decides the conflicts with the other pins of this node.
-  TokenMode local_mode = mode;
   Range range;
   AcquirePolicy policy;
   State state = State::kWaiting;

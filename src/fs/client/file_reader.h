@@ -43,15 +43,13 @@ class FileReader {
   FileReader(const NodeContext& context, WriteLog& log, Flusher& flusher)
       : context_(context), log_(log), flusher_(flusher), tasks_(context.tasks) {}
 
-  // The token is taken in `mode`.
-  Task<Result<BufferList>> read(InodeReference inode, Range range, std::shared_ptr<ReadAheadState> read_ahead,
-                                token::TokenMode mode);
+  Task<Result<BufferList>> read(InodeReference inode, Range range,
+                                std::shared_ptr<ReadAheadState> read_ahead);
   Task<Result<uint64_t>> seek(InodeReference inode, uint64_t offset, SeekTarget target);
 
  private:
   Range select_token_range(const CachedInode& inode, Range range, const ReadAheadState& state) const;
-  Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state,
-                                                  token::TokenMode mode);
+  Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state);
   Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap, ReadAheadState& state);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
   void start_read_ahead(const InodeReference& inode, Range range, const std::vector<Mapping>& mappings,

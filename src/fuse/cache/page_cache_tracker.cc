@@ -12,9 +12,6 @@ namespace {
 // range that is overwritten continuously can be read.
 constexpr Duration kReadGracePeriod = 1ms;
 constexpr int kMaxGraceDoublingCount = 10;
-// A writable page stays this long, because nodes that share it would otherwise take it from each other before
-// their threads have run.
-constexpr Duration kMinWritablePageLifetime = 1ms;
 constexpr Duration kStalledReadDuration = 500ms;
 constexpr size_t kMaxCachedRangeCount = 64;
 
@@ -31,24 +28,6 @@ const PageCacheTracker::Invalidation* PageCacheTracker::InodeState::find_invalid
       invalidations, [&](const Invalidation& other) { return other.range.overlaps(range); });
   return found == invalidations.end() ? nullptr : &*found;
 }
-
-TimePoint PageCacheTracker::InodeState::get_block_end(const PendingRead& read) const {
-  return block_delays.empty() ? TimePoint::min() : read.start_time + *block_delays.rbegin();
-}
-
-bool PageCacheTracker::InodeState::has_conflicting_node(NodeId node_id, bool is_writable) const {
-  return (is_writable || writable_node_id != 0) && node_ids.size() > node_ids.count(node_id);
-}
-
-struct PageCacheTracker::ActiveBlock : WritableReadBlock {
-  ~ActiveBlock() {
-    state->block_delays.erase(delay);
-    state->changed.notify_all();
-  }
-
-  StateReference state;
-  std::multiset<Duration>::iterator delay;
-};
 
 void PageCacheTracker::InodeState::finish_read(PendingRead& read, Result<BufferList> result) {
   read.unlink();
@@ -90,9 +69,6 @@ Task<> PageCacheTracker::invalidate_pages(InodeId inode, Range range) {
   co_await stop_reads(*state, range);
   if (!state->cached.overlaps(range)) co_return;
   environment_.count_event("page_invalidation_count");
-  if (const TimePoint time = state->fill_time + kMinWritablePageLifetime;
-      state->writable_node_id != 0 && environment_.runtime.get_time() < time)
-    co_await environment_.runtime.sleep_until(time);
   for (const NodeId node_id : std::set(state->node_ids))
     co_await invalidate_node(inode, *state, node_id, range);
   // The kernel has dropped whole pages.
@@ -154,9 +130,7 @@ void PageCacheTracker::record_unrequested_pages(InodeId inode, NodeId node_id, R
 }
 
 Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, Range range,
-                                                      ReadFunction read, MappingCheck has_shared_mapping) {
-  const bool is_writable = has_shared_mapping != nullptr;
-  std::optional<bool> is_blockable;
+                                                      ReadFunction read) {
   const StateReference state = acquire_state(inode);
   // The kernel has one READ for a page. The supervisor has failed the other, which holds no lock any more.
   for (auto other = state->reads.begin(); other != state->reads.end();) {
@@ -169,6 +143,7 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
   pending.range = range;
   pending.start_time = environment_.runtime.get_time();
   state->reads.push_back(pending);
+  state->node_ids.insert(node_id);
   state->changed.notify_all();
 
   while (!pending.result) {
@@ -183,23 +158,6 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
       }
       continue;
     }
-    if (const TimePoint end = state->get_block_end(pending);
-        is_blockable.value_or(is_writable) && environment_.runtime.get_time() < end) {
-      if (is_blockable) {
-        co_await state->changed.wait_until(end);
-      } else {
-        is_blockable = co_await has_shared_mapping();
-      }
-      continue;
-    }
-    if (state->has_conflicting_node(node_id, is_writable)) {
-      co_await invalidate_pages(inode, kWholeRange);
-      state->node_ids = {node_id};
-      state->writable_node_id = 0;
-      continue;
-    }
-    state->node_ids.insert(node_id);
-    if (is_writable) state->writable_node_id = node_id;
     TaskGroup attempt(environment_.runtime);
     pending.is_running = true;
     attempt.spawn(run_read(*state, pending, read));
@@ -213,35 +171,11 @@ Task<> PageCacheTracker::run_read(InodeState& state, PendingRead& pending, const
   Result<BufferList> result = co_await read();
   if (!pending.is_running) co_return;
   if (result.ok()) {
-    state.fill_time = environment_.runtime.get_time();
     state.cached.insert(pending.range);
     state.padding.insert({pending.range.begin + get_total_size(*result), pending.range.end});
   }
   if (state.cached.get_range_count() > kMaxCachedRangeCount) state.cached.insert({0, state.cached.get_end()});
   state.finish_read(pending, std::move(result));
-}
-
-NodeId PageCacheTracker::get_writable_node(InodeId inode) const {
-  const auto state = states_.find(inode);
-  return state == states_.end() ? 0 : state->second.writable_node_id;
-}
-
-PageReadBlock PageCacheTracker::block_writable_reads(InodeId inode, Duration max_delay) {
-  const auto block = std::make_shared<ActiveBlock>();
-  block->state = acquire_state(inode);
-  block->delay = block->state->block_delays.insert(max_delay);
-  if (block->state->writable_node_id == 0) {
-    block->invalidated.set();
-  } else {
-    tasks_.spawn(finish_block(inode, block));
-  }
-  return block;
-}
-
-Task<> PageCacheTracker::finish_block(InodeId inode, PageReadBlock block) {
-  co_await invalidate_pages(inode, kWholeRange);
-  states_.at(inode).writable_node_id = 0;
-  block->invalidated.set();
 }
 
 bool PageCacheTracker::has_pending_reads(InodeId inode) const {

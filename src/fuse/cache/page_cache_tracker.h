@@ -18,15 +18,7 @@ constexpr Duration kReadAheadTimeout = 50ms;
 
 Range round_to_pages(Range range);
 
-// While it exists, no process with a shared mapping of a file fills a writable page of it.
-struct WritableReadBlock {
-  // Set once the file has no writable page.
-  Event invalidated;
-};
-using PageReadBlock = std::shared_ptr<WritableReadBlock>;
-
-// Keeps the kernel's page cache coherent. Only sendfile, splice, mappings and exec fill it. A page is
-// writable if a shared mapping may change it. Its invalidation makes the kernel write it back.
+// Keeps the kernel's page cache coherent. Only sendfile, splice, private mappings and exec fill it.
 //
 // A notification blocks on each page that an unanswered READ has locked, and that READ may wait for the token
 // whose revocation sent the notification. Such a page has no data yet. So an invalidation omits it, and the
@@ -37,8 +29,6 @@ class PageCacheTracker {
   using NotifyFunction = std::function<Task<>(Notification)>;
   // May be cancelled, and called again.
   using ReadFunction = std::function<Task<Result<BufferList>>()>;
-  // Returns true if the process of a READ has a shared mapping of the file. Null unless the READ is writable.
-  using MappingCheck = std::function<Task<bool>()>;
   // Returns once no thread still uses a page of the inode that it took from the cache before the call.
   using BarrierFunction = std::function<Task<>(InodeId)>;
 
@@ -52,13 +42,7 @@ class PageCacheTracker {
 
   // Serves a READ that fills the pages of `range`. The caller replies without a suspension. Fails with EIO
   // while an invalidation of `range` has lasted for operation_timeout.
-  Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read,
-                                      MappingCheck has_shared_mapping = nullptr);
-  // Returns the id that may have writable pages of `inode`, or 0. No other id then has pages.
-  NodeId get_writable_node(InodeId inode) const;
-  // Starts the invalidation of all writable pages of `inode`. The result delays a READ by at most
-  // `max_delay`.
-  PageReadBlock block_writable_reads(InodeId inode, Duration max_delay);
+  Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
   bool has_pending_reads(InodeId inode) const;
   // Cancels the ReadFunction of each running READ of `inode`, and calls it again.
   void restart_reads(InodeId inode);
@@ -98,10 +82,6 @@ class PageCacheTracker {
   struct InodeState {
     // Returns the oldest invalidation that overlaps `range`, or nullptr.
     const Invalidation* find_invalidation(Range range) const;
-    // Returns the time until which a PageReadBlock delays `read`.
-    TimePoint get_block_end(const PendingRead& read) const;
-    // True if a READ would create a second copy of a page, of which one is writable.
-    bool has_conflicting_node(NodeId node_id, bool is_writable) const;
     // Ends `read` with `result`.
     void finish_read(PendingRead& read, Result<BufferList> result);
     // Returns the parts of `range` in which the kernel may have valid pages for `node_id`.
@@ -114,13 +94,8 @@ class PageCacheTracker {
     RangeSet padding;
     // The ids that may have pages.
     std::set<NodeId> node_ids;
-    NodeId writable_node_id = 0;
-    // Of the last successful READ.
-    TimePoint fill_time;
     IntrusiveList<PendingRead> reads;
     IntrusiveList<Invalidation> invalidations;
-    // The max_delay of each PageReadBlock.
-    std::multiset<Duration> block_delays;
     size_t notification_count = 0;
     size_t reference_count = 0;
     Condition changed;
@@ -134,12 +109,9 @@ class PageCacheTracker {
   // A state exists while it is referenced or has cached pages.
   using StateReference = std::unique_ptr<InodeState, ReferenceReleaser>;
 
-  struct ActiveBlock;
-
   StateReference acquire_state(InodeId inode);
-  Task<> run_read(InodeState& state, PendingRead& pending, const ReadFunction& read);
+  static Task<> run_read(InodeState& state, PendingRead& pending, const ReadFunction& read);
   Task<> fail_stalled_reads(InodeId inode, TimePoint deadline, std::shared_ptr<Event> write_finished);
-  Task<> finish_block(InodeId inode, PageReadBlock block);
   Task<> stop_reads(InodeState& state, Range range);
   Task<> invalidate_node(InodeId inode, InodeState& state, NodeId node_id, Range range);
   Task<> send_notification(StateReference state, Notification notification, std::shared_ptr<Event> finished);

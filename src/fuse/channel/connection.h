@@ -7,7 +7,7 @@
 
 namespace gyrefs::fuse {
 
-// Bounds the RELEASE requests and writebacks in progress, which are the only background requests.
+// Bounds the RELEASE requests in progress, which are the only background requests.
 constexpr uint16_t kMaxBackgroundCount = 1024;
 
 // A mount whose protocol is negotiated. Its requests wait until something reads the device.

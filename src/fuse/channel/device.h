@@ -87,9 +87,6 @@ class Device {
   size_t get_max_write_size() const { return max_write_size_; }
   // True if an invalidation makes the kernel drop the attributes in the replies to its earlier requests.
   bool can_drop_attribute_replies() const { return minor_version_ >= 32; }
-  // True if files with FOPEN_DIRECT_IO can have shared mappings, which may then be writable. Older kernels
-  // drop a page without waiting for its writeback, or were not tested. See journal/shared-mappings.md.
-  bool has_writable_mappings() const { return minor_version_ >= 46; }
   int get_descriptor() const { return descriptor_; }
   const std::shared_ptr<SharedState>& get_shared_state() const { return shared_state_; }
   size_t get_max_request_size() const { return buffers_->get_max_request_size(); }

@@ -145,9 +145,6 @@ Task<Status> FileReopener::reopen_file(uint64_t number) {
     file->handle.incarnation = kNoIncarnation;
     file->claim.reset();
   }
-  // The stores to a shared mapping may be lost, so its program must not continue with older pages.
-  if (file->mapping_pin != nullptr && context_.mappings.has_expired_mapping(*node))
-    file->handle.incarnation = kNoIncarnation;
   if (file->can_be_reopened) {
     file->claim = *std::move(claim);
     context_.count_event("reopened_file_count");

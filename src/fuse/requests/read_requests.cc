@@ -6,21 +6,18 @@
 namespace gyrefs::fuse {
 namespace {
 
-Task<Reply> read_page_data(const HandlerContext& context, const Request& request, bool is_writable) {
+Task<Reply> read_page_data(const HandlerContext& context, const Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   if (request.node->has_unclaimed_program)
     co_return make_error(EIO, "the running program may have been overwritten");
   CO_ASSIGN_OR_RETURN(const fs::FileHandle file, context.files.find_handle(input.fh));
   CO_RETURN_IF_ERROR(co_await context.cache.wait_for_resumption(request.inode, request.deadline));
-  CO_RETURN_IF_ERROR(co_await context.mappings.prepare_page_read(request, is_writable));
-  const std::optional<uint64_t> limit = context.cache.get_page_read_limit(*request.node);
-  const auto read = [=, range = Range{input.offset, input.offset + input.size}](fs::FileSystem& file_system) {
-    if (is_writable) return file_system.read_for_update(file, range, limit);
-    return limit ? file_system.read_below_size(file, range, *limit)
-                 : file_system.read(file, range.begin, range.get_length());
-  };
-  CO_ASSIGN_OR_RETURN(BufferList data, co_await context.run(request, read));
-  if (limit) co_return data;
+  if (const std::optional<uint64_t> limit = context.cache.get_page_read_limit(*request.node)) {
+    const Range range{input.offset, input.offset + input.size};
+    co_return co_await context.call(request, &fs::FileSystem::read_below_size, file, range, *limit);
+  }
+  CO_ASSIGN_OR_RETURN(BufferList data,
+                      co_await context.call(request, &fs::FileSystem::read, file, input.offset, input.size));
   // KernelCache replaces an obsolete size that the file has outgrown, and the announcement may still be in
   // transit.
   if (context.cache.may_reach_obsolete_size(*request.node, input.offset + get_total_size(data))) {
@@ -33,10 +30,9 @@ Task<Reply> read_page_data(const HandlerContext& context, const Request& request
 }
 
 // After a lapse, FileReopener must check the size and the running programs first. It repeats the request.
-Task<Reply> read_page_data_in_one_incarnation(const HandlerContext& context, const Request& request,
-                                              bool is_writable) {
+Task<Reply> read_page_data_in_one_incarnation(const HandlerContext& context, const Request& request) {
   const Incarnation incarnation = context.node.get_incarnation();
-  Reply reply = co_await read_page_data(context, request, is_writable);
+  Reply reply = co_await read_page_data(context, request);
   if (incarnation == context.node.get_incarnation()) co_return reply;
   co_return make_error(EIO, "the incarnation has ended during the read of a page");
 }
@@ -151,19 +147,13 @@ Task<Reply> handle_page_read(const HandlerContext& context, const Request& reque
                              FileReopener& reopener) {
   const auto input = request.get_argument<fuse_read_in>();
   const ExactSizePin pin = request.node->exact_size_pins.add_pin();
-  // An open that follows this drops the pages before it returns.
-  const bool is_writable = !request.node->mapping.files.is_empty();
-  PageCacheTracker::MappingCheck has_shared_mapping;
-  if (is_writable) has_shared_mapping = [&] { return context.mappings.has_shared_mapping(request); };
   // The pages are locked while the file is reopened, so that wait is part of the pending READ.
   const auto read = [&] {
-    return reopener.run_request(
-        request, [&] { return read_page_data_in_one_incarnation(context, request, is_writable); });
+    return reopener.run_request(request, [&] { return read_page_data_in_one_incarnation(context, request); });
   };
   while (!context.tasks->is_cancelled()) {
-    CO_ASSIGN_OR_RETURN(BufferList data,
-                        co_await context.cache.read_pages(request, {input.offset, input.offset + input.size},
-                                                          read, has_shared_mapping));
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await context.cache.read_pages(
+                                             request, {input.offset, input.offset + input.size}, read));
     if (get_total_size(data) < input.size) state.record_short_page(request.node->id, request.inode);
     request.slot->set_replying(true);
     const bool has_lease = context.runtime.get_time() < state.get_lease_end();

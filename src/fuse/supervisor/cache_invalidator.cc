@@ -77,7 +77,6 @@ void CacheInvalidator::Pass::mark_nodes_with_short_pages(int descriptor, SharedS
 void CacheInvalidator::start(TimePoint now, Duration margin) {
   failure_time_ = std::max(now, state_->get_earliest_marker_time()) + margin / 2;
   guaranteed_omission_count_ = std::min(kGuaranteedOmissionCount, margin / 4 / kPollInterval);
-  fails_writebacks_ = false;
   state_->count_marker_step();
   start_pass(state_->list_nodes(), 0);
 }
@@ -150,22 +149,14 @@ CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
   const bool is_late = --guaranteed_omission_count_ < 0 && now >= failure_time_;
   const bool may_omit_reads = !is_late && cancelled_passes_.size() < kMaxBlockedThreadCount;
   bool has_new_read = false;
-  uint64_t oldest_writeback = UINT64_MAX;
   for (const PageRead& read : state_->list_page_reads()) {
     if (read.node_id != node_id) continue;
-    if (read.is_writeback) {
-      oldest_writeback = std::min(oldest_writeback, read.unique);
-      if (fails_writebacks_) write_reply(device_, read.unique, make_error(EIO)).IgnoreError();
-    } else if (may_omit_reads && read.awaits_lease_check) {
+    if (may_omit_reads && read.awaits_lease_check) {
       has_new_read |= !omitted.contains(read.range);
     } else {
       write_reply(device_, read.unique, make_error(EIO)).IgnoreError();
     }
   }
-  // A daemon that runs answers a writeback at once, and loses none.
-  if (std::exchange(blocking_writeback_, oldest_writeback) != oldest_writeback) blocked_poll_count_ = 0;
-  fails_writebacks_ |=
-      oldest_writeback != UINT64_MAX && ++blocked_poll_count_ >= kGuaranteedOmissionCount && is_late;
   if (has_new_read) start_pass(pass_->nodes, index);
   return Progress::kBlocked;
 }

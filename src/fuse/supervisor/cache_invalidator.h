@@ -32,8 +32,6 @@ class CacheInvalidator {
   void start(TimePoint now, Duration margin);
   // After kBlocked, the owner sees to it that the requests in the kernel's queue are read.
   Progress advance(TimePoint now);
-  // True once the daemon has left a writeback unanswered for too long. The owner then fails all further ones.
-  bool fails_writebacks() const { return fails_writebacks_; }
   // Lets the current thread end early.
   void cancel();
   // Returns true once all threads have ended.
@@ -51,10 +49,6 @@ class CacheInvalidator {
   TimePoint failure_time_;
   // This many further results of kBlocked omit READs even after failure_time_.
   int64_t guaranteed_omission_count_ = 0;
-  // The last writeback that has blocked the thread, and the calls of advance that have found it.
-  uint64_t blocking_writeback_ = 0;
-  int64_t blocked_poll_count_ = 0;
-  bool fails_writebacks_ = false;
   std::shared_ptr<Pass> pass_;
   std::vector<std::shared_ptr<Pass>> cancelled_passes_;
 };

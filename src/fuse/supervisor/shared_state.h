@@ -24,24 +24,18 @@ struct RequestPrefix {
   bool is_page_read() const {
     return header.opcode == FUSE_READ && read.size > 0 && (read.read_flags & FUSE_READ_LOCKOWNER) == 0;
   }
-  // fuse_write_in has the layout of fuse_read_in.
-  bool is_writeback() const {
-    return header.opcode == FUSE_WRITE && (read.read_flags & FUSE_WRITE_CACHE) != 0;
-  }
-  bool blocks_invalidation() const { return is_page_read() || is_writeback(); }
 
   fuse_in_header header{};
   fuse_read_in read{};
 };
 
-// An unanswered READ, whose pages are locked, or a WRITE of dirty pages.
+// An unanswered READ, whose pages are locked.
 struct PageRead {
   uint64_t unique = 0;
   uint64_t node_id = 0;
   Range range;
   // The daemon has yet to check its lease for this READ, so its pages stay invalid while there is no lease.
   bool awaits_lease_check = false;
-  bool is_writeback = false;
 };
 
 struct RegisteredNode {
@@ -151,7 +145,7 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // Returns the unique id of the request that a supervisor was forwarding when it died, or 0.
   uint64_t take_lost_request();
 
-  // Returns the page READs and writebacks that have left the kernel's queue and may be unanswered.
+  // Returns the page READs that have left the kernel's queue and may be unanswered.
   std::vector<PageRead> list_page_reads() const;
 
  private:

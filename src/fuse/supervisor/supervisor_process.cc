@@ -88,8 +88,7 @@ class SupervisorProcess {
     while (!has_lease() && !is_readable(arguments_.socket)) {
       const CacheInvalidator::Progress progress = invalidator_.advance(get_boot_time());
       if (progress == CacheInvalidator::Progress::kFinished) break;
-      if (progress == CacheInvalidator::Progress::kBlocked || invalidator_.fails_writebacks())
-        forward_requests();
+      if (progress == CacheInvalidator::Progress::kBlocked) forward_requests();
       std::this_thread::sleep_for(CacheInvalidator::kPollInterval);
     }
     invalidator_.cancel();
@@ -99,23 +98,8 @@ class SupervisorProcess {
   void forward_requests() {
     for (int count = 0; count < kMaxRequestCountPerStep; ++count) {
       if (!state_->forward_request(arguments_.device, buffer_).ok()) break;
-      if (get_received_prefix().is_writeback() && invalidator_.fails_writebacks()) fail_received_request(EIO);
       send(arguments_.socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
     }
-  }
-
-  RequestPrefix get_received_prefix() const {
-    RequestPrefix prefix;
-    std::memcpy(&prefix, buffer_.data(), sizeof(prefix));
-    return prefix;
-  }
-
-  // An invalidation sends the next dirty page only after this reply.
-  void fail_received_request(int error_number) const {
-    const RequestPrefix prefix = get_received_prefix();
-    write_reply(arguments_.device, prefix.header.unique, make_error(error_number)).IgnoreError();
-    pollfd device{.fd = arguments_.device, .events = POLLIN};
-    if (prefix.is_writeback()) poll(&device, 1, CacheInvalidator::kPollInterval / 1ms);
   }
 
   // A thread of the daemon that waits for a page keeps the connection open with its clone of the device.
@@ -182,7 +166,9 @@ class SupervisorProcess {
     fail_listed_requests(get_boot_time());
     for (int count = 0; count < kMaxRequestCountPerStep; ++count) {
       if (read(arguments_.device, buffer_.data(), buffer_.size()) < 0) break;
-      fail_received_request(ENOTCONN);
+      fuse_in_header header{};
+      std::memcpy(&header, buffer_.data(), sizeof(header));
+      write_reply(arguments_.device, header.unique, error).IgnoreError();
     }
   }
 

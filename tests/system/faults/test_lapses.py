@@ -3,7 +3,6 @@
 import errno
 import fcntl
 import json
-import mmap
 import os
 import shutil
 import signal
@@ -15,8 +14,6 @@ from fault_support import SHORT_LEASE, Recording, get_expelled_nodes, get_nodes_
 from harness import MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
 from namespace_cluster import NamespaceCluster
 from system_calls import expect_error
-
-MAPPINGS = []
 
 
 @pytest.fixture
@@ -115,32 +112,6 @@ def test_running_program_continues_unless_its_file_was_overwritten(cluster, is_o
                 os.open(remote_path, os.O_WRONLY)
     assert process.returncode == (-signal.SIGBUS if is_overwritten else 0)
     assert cluster.get_stats(0)["resumption_count"] == 1
-
-
-def store_in_mapping(descriptor):
-    """The mapping lasts as long as the process."""
-    MAPPINGS.append(mmap.mmap(descriptor, 0))
-    MAPPINGS[-1][0:5] = b"stale"
-
-
-def test_dirty_page_is_not_written_back_after_a_lapse(cluster, client):
-    local_path, remote_path = cluster.get_paths("file")
-    remote_path.write_bytes(b"first" + bytes(100))
-    descriptor = client(os.open, local_path, os.O_RDWR).result()
-    error = client(store_in_mapping, descriptor).exception()
-    if isinstance(error, OSError) and error.errno == errno.ENODEV:
-        pytest.skip("the kernel has no writable shared mappings")
-    assert error is None
-    try:
-        pause_until_lapse(cluster)
-        with open_descriptor(remote_path) as other:
-            os.pwrite(other, b"newer", 0)
-    finally:
-        cluster.resume("node-0")
-    wait_until(lambda: cluster.get_stats(0)["resumption_count"] == 1)
-    assert client(os.fsync, descriptor).exception().errno == errno.EIO
-    assert client(os.pwrite, descriptor, b"stale", 0).exception().errno == errno.EIO
-    assert local_path.read_bytes() == b"newer" + bytes(100)
 
 
 @pytest.mark.parametrize("cause", ["timeout", "administrator"])

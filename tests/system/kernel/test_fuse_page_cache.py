@@ -1,6 +1,7 @@
 """sendfile, splice, private mappings and exec use the kernel's page cache despite direct I/O."""
 
 import contextlib
+import errno
 import mmap
 import os
 import random
@@ -102,6 +103,12 @@ def test_program_rewritten_in_place_runs_in_its_new_version(cluster):
     for name, expected_exit_code in [("true", 0), ("false", 1), ("true", 0)]:
         shutil.copy(shutil.which(name), remote)
         assert subprocess.run([name], executable=local).returncode == expected_exit_code
+
+
+def test_shared_mapping_is_refused(descriptors):
+    with pytest.raises(OSError) as error:
+        mmap.mmap(descriptors[0], FILE_SIZE, mmap.MAP_SHARED)
+    assert error.value.errno == errno.ENODEV
 
 
 def test_copy_file_range_copies_current_data(cluster, descriptors):

@@ -11,10 +11,10 @@ from process_control import get_system_call
 
 
 class PageReader:
-    """A process that runs programs/page_reader.py, or another program with its protocol."""
+    """A process that runs programs/page_reader.py."""
 
-    def __init__(self, path, program_name="page_reader.py"):
-        command = [sys.executable, Path(__file__).parents[1] / "programs" / program_name, path]
+    def __init__(self, path):
+        command = [sys.executable, Path(__file__).parents[1] / "programs/page_reader.py", path]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
         assert self.get_result() == "ready"
 

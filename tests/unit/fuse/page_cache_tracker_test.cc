@@ -4,7 +4,6 @@
 
 #include <array>
 
-#include "runtime/combinators.h"
 #include "simulator/assertions.h"
 #include "simulator/simulator.h"
 
@@ -95,47 +94,6 @@ class CacheModel {
     }
   }
 };
-
-Task<> read_first_page(CacheModel& model, NodeId node_id, bool is_writable, bool has_mapping = true) {
-  PageCacheTracker::MappingCheck check;
-  if (is_writable) check = [&]() -> Task<bool> { co_return has_mapping; };
-  EXPECT_OK(co_await model.tracker.read_pages(kInode, node_id, get_page_range(0),
-                                              std::bind_front(&CacheModel::read, &model), check));
-}
-
-TEST(PageCacheTrackerTest, WritablePageHasNoCopyUnderAnotherNodeId) {
-  CacheModel model;
-  const auto count_invalidations = [&](NodeId node_id, bool is_writable) {
-    model.simulator.run(read_first_page(model, node_id, is_writable));
-    return std::exchange(model.invalidated_ranges, {}).size();
-  };
-  EXPECT_EQ(count_invalidations(kNodeId, false), 0);
-  EXPECT_EQ(count_invalidations(kNodeId + 1, true), 1);
-  EXPECT_EQ(model.tracker.get_writable_node(kInode), kNodeId + 1);
-  EXPECT_EQ(count_invalidations(kNodeId + 1, true), 0);
-  EXPECT_EQ(count_invalidations(kNodeId, false), 1);
-  EXPECT_EQ(model.tracker.get_writable_node(kInode), 0);
-  EXPECT_EQ(count_invalidations(kNodeId + 1, false), 0);
-}
-
-TEST(PageCacheTrackerTest, BlockDelaysOnlyTheWritableReadsOfASharedMapping) {
-  CacheModel model;
-  model.simulator.run(read_first_page(model, kNodeId, true));
-  PageReadBlock block = model.tracker.block_writable_reads(kInode, 10s);
-  model.simulator.run(block->invalidated.wait());
-  EXPECT_THAT(model.invalidated_ranges, ElementsAre(get_page_range(0)));
-  model.simulator.run(read_first_page(model, kNodeId, false), 1s);
-  model.simulator.run(read_first_page(model, kNodeId, true, false), 1s);
-
-  Event answered;
-  TaskGroup tasks(model.simulator.get_driver());
-  tasks.spawn(set_event_after(read_first_page(model, kNodeId, true), &answered));
-  model.simulator.run_for(1s);
-  EXPECT_FALSE(answered.is_set());
-  block.reset();
-  model.simulator.run_for(1ms);
-  EXPECT_TRUE(answered.is_set());
-}
 
 TEST(PageCacheTrackerTest, StalledReadsFailAtTheDeadlineOfAWrite) {
   CacheModel model;
