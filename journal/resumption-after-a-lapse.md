@@ -39,6 +39,8 @@ The last fault causes no lapse, because no leader exists during it. [Its failure
   showed it, as an `fsck` that did not start. Now each such node is marked, and its next renewal removes the mark.
 - The first test of the announcement after a replayed extension passed without the announcement. Its write had waited for a token, so it was repeated and not skipped.
 - `PreallocatedWriteWaitsForASlowWidening` failed with the changed timing, on an [older bug](bugs/timed-out-write-keeps-preallocated-space.md#the-last-write) that one seed in six showed.
+- With writable shared mappings in the tree, the audit (`--scenario lapses-kernel-data --mix supervisors --seed 3`) had 17 EIO errors after two lapses, and reported one as a violation of A6. The kernel reports no `mmap`, so the rule
+  for mappings also failed each `O_RDWR` descriptor of a file that was read with `sendfile`. Without those mappings, the same faults gave no EIO in 95,817 calls. That patch needs a narrower rule.
 
 ## Not done
 
