@@ -57,6 +57,7 @@ seemed to prove nothing. It does with three conditions: the watcher subtracts th
 Machines with 60% of steal time have round trips of about 20 ms, and stay watchers. They are also the slowest writers, so dropping them would not end the job earlier.
 
 In the shaped network with 2 of 22 machines 60 ms away, two markers were set, and every byte was verified. The gain was not timed.
+It makes calls of a healthy node inexact, so it needs `use_size_marker`.
 
 The interval between overlapping announcements was 20 ms for any number of watchers, which added up to 20 ms to an append beside one monitor. It is now 0.25 ms for each watcher, up to 20 ms. That was not measured alone.
 

@@ -577,11 +577,15 @@ TEST_F(SizeSuspensionTest, BusyOrPausedWatcherIsNotSlow) {
   EXPECT_EQ(get_count("slow_watcher_marker_count") + get_count("voluntary_size_marker_count"), 0);
 }
 
-TEST_F(SizeSuspensionTest, WatcherBehindASlowLinkStopsDelayingExtensions) {
+TEST_F(SizeSuspensionTest, WatcherBehindASlowLinkGetsTheMarkerOnlyWithTheOption) {
   // The role would leave a node that has never opened the file.
   metanode_.get_handle(inode_, OpenMode::kUnreadable);
   network_.get_options().bytes_per_second_by_receiver[watcher_.get_host()] = 400;
-  while (!kernel_.is_suspended(inode_) && size_ < kInitialSize + 40) extend_file();
+  kernel_.has_read_only_descriptors = true;
+  for (int count = 0; count < 40; ++count) extend_file();
+  ASSERT_FALSE(kernel_.is_suspended(inode_));
+  simulator_.get_config().use_size_marker = true;
+  while (!kernel_.is_suspended(inode_) && size_ < kInitialSize + 80) extend_file();
   ASSERT_TRUE(kernel_.is_suspended(inode_));
   extend_file();
   const TimePoint start_time = simulator_.get_time();
@@ -593,6 +597,8 @@ TEST_F(SizeSuspensionTest, WatcherBehindASlowLinkStopsDelayingExtensions) {
 }
 
 TEST_F(SizeSuspensionTest, NoWatcherIsSlowIfTheWholeNetworkIs) {
+  simulator_.get_config().use_size_marker = true;
+  kernel_.has_read_only_descriptors = true;
   metanode_.get_handle(inode_, OpenMode::kUnreadable);
   for (TestNode* node : {&first_writer_, &second_writer_})
     ASSERT_OK(node->run([&](FileSystem& fs) { return fs.open(inode_); }));
