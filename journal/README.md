@@ -8,6 +8,8 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Access times](access-times.md)
 - [One rule for ambiguous io_uring writes](ambiguous-io-uring-writes.md)
 - [The file position after an append](append-position.md)
+- [The round trips of an append](append-round-trips.md)
+- [The thread switches of a small call](append-thread-switches.md)
 - [What real software found](application-compatibility.md)
 - [Authentication](authentication.md)
 - [Authorization at the metanode](authorization.md)
@@ -23,8 +25,10 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [The speed of the forecast cycle after the exactness changes](cycle-regression.md)
 - [Damage beyond the fault tolerance, and its repair](damage-and-repair.md)
 - [One data mover, executed by the block servers](data-mover.md)
+- [CPU time and wake-ups of the data plane](data-plane-cpu.md)
 - [The differential test](differential-test.md)
 - [Cached directory entries after a remote rename](directory-entries.md)
+- [Prefetching the attributes of a directory scan](directory-scans.md)
 - [A blank disk counts as down](disk-admission.md)
 - [Changing the disks of a running cluster](disk-changes.md)
 - [One state for each disk](disk-health.md)
@@ -75,14 +79,19 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Observability](observability.md)
 - [Old kernels](old-kernels.md)
 - [The opens at the start of a job](open-storm.md)
+- [Messages ahead of shards](packet-classes.md)
 - [Page reads that block a notification](page-reads.md)
 - [A region table that no leader loads](paged-region-table.md)
 - [Leases in a paused machine](paused-machines.md)
 - [Placement by load](placement-by-load.md)
 - [Moving metadata between disks](placement-groups.md)
+- [A reboot starts no rebuild, and memory pressure does not evict the lease code](planned-reboots.md)
 - [Platform assumptions](platform-assumptions.md)
 - [Portable packages](portable-packages.md)
 - [Reserving space for fallocate](preallocation.md)
+- [Writes that wait for the kernel's inode lock](queued-writes.md)
+- [Projects and quotas](quotas.md)
+- [A partition between the nodes is resolved in one decision](rack-partitions.md)
 - [Several ranks on one mount](ranks-on-one-mount.md)
 - [The rebuild on separate machines](rebuild-on-many-machines.md)
 - [Recovering a region whose record is lost](record-recovery.md)
@@ -90,11 +99,14 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Readers that survive an expulsion](reopened-files.md)
 - [Request leases again, and an unknown outcome for aborted calls](request-leases.md)
 - [Restarts without verification](restart-verification.md)
+- [Resumption after a lapse of the lease](resumption-after-a-lapse.md)
 - [Review of the tests that changed for 0.5.0](review-of-changed-tests.md)
 - [Runtime and RPC](runtime.md)
 - [From 8 to 703 machines](scale-out.md)
 - [Self-verifying sectors and row-by-row coding](sector-format.md)
+- [The forecast cycle on separate machines](separate-machines.md)
 - [Block servers allocate their own disks](shard-table.md)
+- [Shared mappings and O_TMPFILE](shared-mappings.md)
 - [One mechanism for each job](shared-mechanisms.md)
 - [Sizes that a call shows before a kernel has them](shown-sizes.md)
 - [The whole-cluster simulation](simulation.md)
@@ -102,11 +114,14 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Failure groups, host names and addresses of a real site](site-addresses.md)
 - [Watchers that nobody waits for](size-marker.md)
 - [Writing around a slow block server](slow-block-server.md)
+- [The slowest machines of a job](slow-machines.md)
 - [Small reads](small-reads.md)
 - [Packing small runs](small-run-packing.md)
 - [The cost of small durable writes](small-write-cost.md)
 - [One ledger of space](space-ledger.md)
 - [Calls that the kernel splits](split-calls.md)
+- [A sequential reader beside random writers](starved-reader.md)
+- [A `stat` beside hundreds of writers](stat-during-extension.md)
 - [Large reads on many small machines](streaming-reads.md)
 - [Writes that do not wait for the metanode](streaming-writers.md)
 - [Stripe classes](stripe-classes.md)
@@ -148,4 +163,6 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 
 Each is named in an entry, with its base commit.
 
-- [mount-off-the-event-loop.patch](patches/mount-off-the-event-loop.patch)
+- [data-plane-experiments.patch](patches/data-plane-experiments.patch)
+- [reader-window-pin.patch](patches/reader-window-pin.patch)
+- [writable-shared-mappings.patch](patches/writable-shared-mappings.patch)

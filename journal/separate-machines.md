@@ -8,7 +8,16 @@ Their processors differ by up to a factor of 2.
 On 253 machines, the last 1% of the checkpoint took up to half of the time. One machine cannot show why: all its processes have the same processor, and a shaped link
 is only a guess at the cause. The run records each rank's timeline and each daemon's waits, on 64 machines with 3 separate managers, which is the smallest size with many full stripes.
 
+They lack processor time: their hypervisor takes 30 to 65% of it. [The slowest machines](slow-machines.md) has the figures. The run took 5 minutes.
+
 ## 253 machines: which waits grow with the size?
 
 Do the one-round-trip append, the packet classes, the payloads stored ahead and the shorter size queries reach 0.8 of the probe? Relays, one metanode for 1,012 ranks, and the slowest of 253 machines
 appear only at this size: on one machine, 253 mounts compete for 32 cores. The same run times `d6fd493`, and cuts power and links at the peak of the checkpoint.
+
+No: [the checkpoint reaches 0.43 to 0.47](slow-machines.md#253-machines). The waits for sizes and appends grow with the size, and the choice of the metanode's machine decides a run.
+
+One machine was cut off 14 s into a checkpoint with four ranks, and its processes were killed 3 s later. No call on another machine failed, the longest took 4.5 s, and every acknowledged
+byte was verified afterwards. That was no power loss: the discarding of its unsynced writes did not finish, probably because the mount daemon leaves its cgroup. The build had no lapses yet.
+
+The cluster lived for 20 minutes, of which its start took 3. Each case ran once, and the slowest machine changes within a minute, so ratios below about 1.3 prove nothing.

@@ -121,12 +121,13 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Overwrites got ENOSPC while one of six disks was down](no-compaction-during-outage.md)
 - [No leader is elected after a term ends during a split](no-leader-after-unpublished-split.md)
 - [A lazily unmounted daemon removed the fork records of its successor](old-daemon-removes-fork-records.md)
+- [One broken link to the leader ended a job](one-link-to-the-leader.md)
 - [One total loss of metadata counted twice](one-loss-counted-twice.md)
 - [Open: programs write into the bare mount point](open-bare-mount-point.md)
 - [An `open` behind a stalled rename took 64.5 s](open-behind-stalled-rename.md)
 - [Bugs of reads and writes that stay open](open-call-limits.md)
 - [Six bugs in the tracking of lost locks](open-cases-of-lost-lock-tracking.md)
-- [Late finds in disk management (open)](open-disk-management.md)
+- [Late finds in disk management (fixed)](open-disk-management.md)
 - [Many open files stalled a node after a pause](open-files-stall-rejoin.md)
 - [One invalid batch makes every replica of its disk incomplete (open)](open-invalid-batch.md)
 - [Open bugs of the kernel's caches](open-kernel-caches.md)
@@ -193,6 +194,8 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [The old block server of a replaced disk disabled its replacement](replaced-server-returns.md)
 - [A replacement took the boot of the replaced server for its own rollback](replacement-reports-false-rollback.md)
 - [Moves of metadata starved the replacement of a disk](replacement-starved-by-moves.md)
+- [After a network outage, a reply waits for an old retransmission](reply-waits-for-retransmission.md)
+- [A process that had run on other disks overwrote the current ones](requests-of-another-history.md)
 - [A restart during the upgrade of a full cluster left it unable to start](restart-during-full-upgrade.md)
 - [Restarts prevented the scrub of metadata pages](restarts-prevent-metadata-scrub.md)
 - [Three documented procedures were incomplete](restore-procedures.md)
