@@ -73,10 +73,24 @@ class RecordRecoveryTest : public testing::Test {
     return kept;
   }
 
+  // True if the stored table has the content id of its disk in each shard.
+  bool are_all_shards_confirmed() {
+    const RegionTableContents table = cluster_.load_table();
+    const cluster::ClusterView& view = cluster_.get_fixture().get_node(0).get_membership().get_view();
+    return std::ranges::all_of(table.regions, [&](const auto& entry) {
+      return std::ranges::all_of(entry.second.layout.shards, [&](const Shard& shard) {
+        return shard.verified_boot_id == view.disks[shard.disk].content_id;
+      });
+    });
+  }
+
   // Stores the table, replaces the blocks that `is_damaged` selects by their position, and restarts the
   // managers.
   void damage_table(const std::function<bool(size_t)>& is_damaged) {
     cluster_.get_simulator().run_for(2s);
+    // A confirmation after the last checkpoint would log its region's record, which the replay restores.
+    for (int attempt_count = 0; !are_all_shards_confirmed(); cluster_.get_simulator().run_for(1s))
+      ASSERT_LT(++attempt_count, 10) << "the region table still has unconfirmed shards";
     cluster_.load_table();
     ClusterFixture& fixture = cluster_.get_fixture();
     const MemberContext& context = fixture.get_node(0).get_context();
