@@ -62,6 +62,24 @@ loaded server needs no worker, and a busy one spreads the others.
 On the busy Intel machine, transfers on the loop saved nothing for writes, and on two of its cores 5% at a lower rate. So their gain on EPYC is probably the traffic between its separate caches.
 Several transfers in one job, or up to 1.7 MiB on the loop in each turn, gained nothing on the Intel machine either.
 
+## The event loop's share of the transfers
+
+With 2 mounts of 16 ranks each, the read-back of 4 GiB fell from 4,450 MB/s (`d6fd493`) to between 830 and 2,150 (`d3893dae`) on the idle machine. The runs above had one rank on each mount, and missed that.
+One transfer in each turn bounds the length of a turn, but not the share of the loop's time: turns are otherwise short, so a busy mount copies in most of them. Each connection needs the loop for each frame, and waits meanwhile.
+After a large transfer, the workers now run all others for four times its duration.
+
+| Read-back on the busy machine | `d6fd493` | `d3893dae` | With the backoff |
+|---|---|---|---|
+| CPU s of the two mounts' event loops | 0.36, 0.32 | 0.88, 0.63 | |
+| The same, in a later pair of simultaneous runs | | 1.12, 1.04 | 0.53, 0.45 |
+| MB/s of that pair | | 761 | 1,004 |
+
+The busy machine does not show the loss in its rate (1,229 and 1,081 against 1,411 and 1,206 MB/s), so this cause is inferred from the profile. The backoff has not been measured on the idle machine.
+The read-ahead of a writer's next extent made no prediction, and a mount read 1.04 bytes from the disks for each byte, against 1.01. The block servers' loops rose from 0.1 to 0.4 s with the tmpfs transfers, which have no such bound.
+
+With 22 mounts of 32 ranks and regions of 200 to 300 bytes, the idle machine fell from 20 to between 9 and 15 MB/s. **That is unexplained.** The busy one gave 10.5 and 11.0 MB/s, with 15.3 and 12.0 CPU s. Both versions
+send about one request to the metanode for each read (167,000 and 165,000), and fetched 0.8 and 1.5 million mappings.
+
 ## Wrong guesses
 
 - The buffer pool had gained 6 to 8% in a prototype. Its switch also kept the FUSE pages resident, which seems to have been most of that.

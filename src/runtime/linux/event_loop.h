@@ -55,6 +55,7 @@ class EventLoop {
   // The share of the event loop in the current turn.
   size_t small_transfer_count_ = 0;
   Transfer large_transfer_;
+  TimePoint large_transfers_disabled_until_;
   // Destroyed before context_, whose descriptors its jobs may own.
   WorkerPool workers_;
 

@@ -38,12 +38,27 @@ TEST(EventLoopTest, RunsOneLargeTransferOfEachTurnItself) {
       futures.push_back(promise->get_future());
       loop.start_transfer(size, [promise](bool is_on_worker) { promise->set_value(is_on_worker); });
     }
+    const TimePoint start = std::chrono::steady_clock::now();
     loop.run_deferred();
+    // Outlasts the backoff after the large transfer.
+    std::this_thread::sleep_for(5 * (std::chrono::steady_clock::now() - start));
     std::vector<bool> is_on_worker(futures.size());
     std::transform(futures.begin(), futures.end(), is_on_worker.begin(),
                    [](auto& future) { return future.get(); });
     EXPECT_THAT(is_on_worker, testing::ElementsAre(true, false, true, false));
   }
+}
+
+TEST(EventLoopTest, LeavesLargeTransfersToWorkersDuringBackoff) {
+  const cpu_set_t cores = get_usable_cores();
+  if (CPU_COUNT(&cores) == 1) GTEST_SKIP() << "with one core, the event loop runs every transfer";
+  std::promise<bool> promise;
+  EventLoop loop(2, 0s);
+  loop.start_transfer(256 * kKiB, [](bool) { std::this_thread::sleep_for(1s); });
+  loop.run_deferred();
+  loop.start_transfer(256 * kKiB, [&](bool is_on_worker) { promise.set_value(is_on_worker); });
+  loop.run_deferred();
+  EXPECT_TRUE(promise.get_future().get());
 }
 
 // Each job blocks until all have started, so a lost wake-up would hang the test.
