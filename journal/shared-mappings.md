@@ -10,7 +10,7 @@ the database unreadable. All files had `FOPEN_DIRECT_IO`, with which the kernel 
 
 **The loss.** Four ranks each `read` their own 4 MiB into one shared mapping, and called `msync`. Every call succeeded, and 3 to 1,540 of 4,096 pages were zeros afterwards, in 19 or 20 of 20 rounds, also on one mount. A direct read pins
 the pages of its buffer without locking them. A revoke, or the `open` or `mmap` of another rank, drops them, and the data then goes to pages that belong to no file. We had seen that by reading, and
-listed it as a rare limit without trying it. An independent test (model-labelled) showed that `readinto` of a `numpy.memmap` is enough. fsx, SQLite's WAL mode, and counters under kills, pauses and partitions had all passed.
+listed it as a rare limit without trying it. An independent test (model-labelled) showed that `readinto` of a Python `mmap` is enough. fsx, SQLite's WAL mode, and counters under kills, pauses and partitions had all passed.
 
 What is left to do for the patch: find each direct READ whose buffer is in a shared mapping of the mount, and store its data as a write to that file, or fail it. A direct read from another file system, and RDMA, pin pages
 in the same way without any request. The patch also needs a test of this case, and must stop caching reads on older kernels by default.
