@@ -57,8 +57,13 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   reply.set_is_recovering(co_await wait_for_mover(request));
   if (reply.is_recovering() || is_admissible(request)) co_return reply;
   // A disk may soon be back, and the data mover uses one that has failed repeatedly only after a delay.
-  const bool awaits_disks = (lacks_disks || mover_.get_target_disks() != ledger_.get_counted_disks()) &&
-                            may_become_admissible(request);
+  // A disk that the caller has not reached for long_disk_outage is not awaited, like one that stays down.
+  const DiskMask counted_disks = ledger_.get_counted_disks();
+  const bool has_recent_outage =
+      lacks_disks && topology_.get_usable_disks({request.recently_failed_disks().begin(),
+                                                 request.recently_failed_disks().end()}) != counted_disks;
+  const bool awaits_disks =
+      (has_recent_outage || mover_.get_target_disks() != counted_disks) && may_become_admissible(request);
   // A late member or a recovery may free space. Recovery runs on the leader, whose own writes do not wait.
   const bool awaits_members =
       context.caller != membership_.get_incarnation() && (is_incomplete || has_unrecovered_member());
