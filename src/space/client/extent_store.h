@@ -33,11 +33,13 @@ class ExtentStore {
   // `wait_for_space`, as soon as the space manager has none or does not answer promptly. A write that takes
   // preallocated space may omit its last partial row, so that its padding stays within what the
   // preallocation has paid for. A write that still waits for space after `call_deadline` fails with EIO.
+  // With `is_speculative`, the first refusal gives ENOSPC, without a reclamation.
   Task<Result<std::vector<Extent>>> write(Buffer data, bool wait_for_space = true,
                                           PreallocationCheck check = {},
-                                          TimePoint call_deadline = TimePoint::max());
+                                          TimePoint call_deadline = TimePoint::max(),
+                                          bool is_speculative = false);
   // Succeeds if this node has, or can reserve, `size` unwritten bytes. Sends no message in the common case.
-  Task<Status> ensure_space(uint64_t size, PreallocationCheck check = {});
+  Task<Status> ensure_space(uint64_t size, PreallocationCheck check = {}, bool is_speculative = false);
   // Durably keeps `size` bytes free for writes whose PreallocationCheck covers them, until the result is
   // freed. It holds no data, and is committed or discarded like the result of write. Fails with ENOSPC.
   // With `allows_overdraft`, for a caller that frees as much, it may overdraw the balance.

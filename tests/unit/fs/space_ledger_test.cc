@@ -69,6 +69,26 @@ TEST(SpaceLedgerTest, WriteThatStartsInANarrowedRegionGetsAllFreeSpace) {
   cluster.expect_contents(file);
 }
 
+// Otherwise a write waits for the reclamation deadline twice: in its preparation, and for its own payload.
+TEST(SpaceLedgerTest, PreparedWriteRequestsNoReclamation) {
+  CapacityCluster cluster({.disk_size = 8 * kMiB});
+  const FileHandle handle = cluster.get_node().get_handle(cluster.create_file().inode);
+  cluster.fill_free_space();
+  const auto get_reclamation_count = [&] {
+    return cluster.get_simulator().get_counter_total("probe_space_reclamation") +
+           cluster.get_simulator().get_counter_total("space_recovery_wait_count");
+  };
+  const uint64_t initial_count = get_reclamation_count();
+  const Buffer data = Buffer::allocate_zeroed(kMiB);
+  const auto is_obsolete = std::make_shared<Event>();
+  const auto prepare_write = [&](FileSystem& fs) { return fs.prepare_write(handle, 0, data, is_obsolete); };
+  EXPECT_ERROR(ENOSPC, cluster.get_node().run(prepare_write));
+  EXPECT_EQ(get_reclamation_count(), initial_count);
+  EXPECT_ERROR(ENOSPC, cluster.get_node().run([&](FileSystem& fs) { return fs.write(handle, 0, data); }));
+  EXPECT_GT(get_reclamation_count(), initial_count);
+  is_obsolete->set();
+}
+
 TEST(SpaceLedgerTest, RandomOverwritesOfANearlyFullFileSystemContinue) {
   constexpr uint64_t kBlockSize = 16 * kKiB;
   CapacityCluster cluster;

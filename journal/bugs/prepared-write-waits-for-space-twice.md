@@ -1,0 +1,29 @@
+# A prepared write waits for space twice
+
+Found by simulator seed 9009 `--fill-metadata --lasting-slow-disk` on d3893dae: one write waited for more than 60 s.
+
+## Cause
+
+A temporary build logged each call, refusal and request for reclamation.
+
+| Time | Event |
+|---|---|
+| 25.65 s | The disks are full, and one is slow. The reservation of `prepare_write` is refused. Each reclamation reports that the data mover is recovering space. |
+| 57.56 s | The reclamation deadline of 32 s passes, and `prepare_write` fails with ENOSPC. The write stores its own payload, with a new deadline. |
+| 86 s | The simulator reports the violation. |
+
+A mount has the same sequence, because a WRITE waits for the preparation of its bytes. The defect is as old as `prepare_write`; the commits after f65ffabd only changed the seed's schedule.
+
+## Fix
+
+A preparation is speculative, so it now fails where it would request a reclamation. The write then waits once. It still waits while too few disks are up,
+as at the start of a cluster: a first version failed there too, which broke `PreparedWriteTest`.
+
+Returning the preparation's ENOSPC to the write was rejected: it does not cover a write with other bytes, and a payload that may never be used would still cause reclamations.
+
+Test: `SpaceLedgerTest.PreparedWriteRequestsNoReclamation`.
+
+## Not traced
+
+In the failing run, five moves had started and not ended at 86 s, and no compaction ended after 24.8 s. The slow disk takes 1 to 4 s for each operation, which may explain that.
+Meanwhile each refused write waited for the whole 32 s.
