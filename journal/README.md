@@ -88,6 +88,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [A reboot starts no rebuild, and memory pressure does not evict the lease code](planned-reboots.md)
 - [Platform assumptions](platform-assumptions.md)
 - [Portable packages](portable-packages.md)
+- [POSIX ACLs](posix-acls.md)
 - [Reserving space for fallocate](preallocation.md)
 - [Writes that wait for the kernel's inode lock](queued-writes.md)
 - [Projects and quotas](quotas.md)
@@ -131,6 +132,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [One timeout for each system call](system-call-deadline.md)
 - [All nodes read one file](terrain-reads.md)
 - [Duration of the test command](test-duration.md)
+- [Test of lapses, prefetches, quotas and shared mappings](test-of-lapses-and-prefetches.md)
 - [Independent test of lost locks, request leases and unmounts](test-of-lost-locks.md)
 - [Test of disk admission and disk stamps](test-of-swapped-disks.md)
 - [ETXTBSY across nodes](text-busy.md)
@@ -164,5 +166,6 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 Each is named in an entry, with its base commit.
 
 - [data-plane-experiments.patch](patches/data-plane-experiments.patch)
+- [posix-acls.patch](patches/posix-acls.patch)
 - [reader-window-pin.patch](patches/reader-window-pin.patch)
 - [writable-shared-mappings.patch](patches/writable-shared-mappings.patch)

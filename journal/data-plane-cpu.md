@@ -74,7 +74,18 @@ After a large transfer, the workers now run all others for four times its durati
 | The same, in a later pair of simultaneous runs | | 1.12, 1.04 | 0.53, 0.45 |
 | MB/s of that pair | | 761 | 1,004 |
 
-The busy machine does not show the loss in its rate (1,229 and 1,081 against 1,411 and 1,206 MB/s), so this cause is inferred from the profile. The backoff has not been measured on the idle machine.
+The busy machine does not show the loss in its rate (1,229 and 1,081 against 1,411 and 1,206 MB/s), so this cause is inferred from the profile.
+
+On the idle machine, the backoff (`ed74324c`) then alternated three times with `f65ffabd`, two runs each time, the first pair cold:
+
+| MB/s | `f65ffabd` | `ed74324c` |
+|---|---|---|
+| Read-back, 2 x 16 ranks | 3,758 to 4,338 | 3,969 to 4,567 |
+| Its checkpoint | 730, 824; 1,387, 1,112; 1,675, 1,470 | 1,632, 1,292; 2,321, 1,626; 2,454, 1,647 |
+| Checkpoint; read-back of 2 x 1 rank | 792 to 862; 1,339 to 1,362 | 707 to 857; 2,227 to 2,267 |
+| Read-back of the small regions below | 15 to 17 | 7 to 9 |
+
+So the read-back is repaired. The second checkpoint on each cluster is slower than the 2,088 to 2,595 of `d3893dae`, in another series, so the backoff may cost the writers something.
 The read-ahead of a writer's next extent made no prediction, and a mount read 1.04 bytes from the disks for each byte, against 1.01. The block servers' loops rose from 0.1 to 0.4 s with the tmpfs transfers, which have no such bound.
 
 With 22 mounts of 32 ranks and regions of 200 to 300 bytes, the idle machine fell from 20 to between 9 and 15 MB/s. **That is unexplained.** The busy one gave 10.5 and 11.0 MB/s, with 15.3 and 12.0 CPU s. Both versions

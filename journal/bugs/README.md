@@ -33,6 +33,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A write to a slow disk waits for a minute for write-backs](direct-write-waits-for-slow-write-backs.md)
 - [A retried directory change failed after the directory's deletion](directory-result-lost.md)
 - [A metadata disk from an earlier cluster of the same name loses closed files](disk-of-earlier-cluster-loses-files.md)
+- [Each write to a full file system waits 32 s for a disk that stays unreachable](each-write-waits-for-unreachable-disk.md)
 - [A listing that recreated its entries never ended](endless-listing.md)
 - [The old name of a renamed directory gives ENOMEM after the rename has returned](enomem-after-a-returned-rename.md)
 - [A `chroot` in another file system caused ENOMEM](enomem-beside-chroot.md)
@@ -153,6 +154,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A block server overwrote the partition table of a reused disk](partitioned-disk-overwritten.md)
 - [`test_partly_failed_write_stores_a_prefix` failed on a new kernel build](partly-failed-write-test.md)
 - [A periodic signal kept a lock request waiting without limit](periodic-signal-restarts-lock-wait.md)
+- [A prepared write waits for space twice](prepared-write-waits-for-space-twice.md)
 - [A manager from before a format writes its disk table into the new cluster](previous-manager-overwrites-disk-table.md)
 - [The daemon read the `/proc` of another PID namespace](proc-of-another-pid-namespace.md)
 - [A test's ptrace steps outlasted the lease](ptrace-steps-outlast-lease.md)
@@ -163,6 +165,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A reader without links to the block servers blocks remote writers](reader-without-disk-links-blocks-writers.md)
 - [Two kinds of reads under a lost lock skipped the version check](reads-that-skip-the-version-check.md)
 - [The return of a rebuilt disk after its replacement went unnoticed](rebuilt-predecessor-undetected.md)
+- [A late shard confirmation restored the records that a test had destroyed](record-recovery-test-and-confirmations.md)
 - [An untraceable caller got EINTR after a wait for a lock](refusal-after-lock-wait.md)
 - [After one failed write, the overwrites of an untraceable caller got EINTR thousands of times](refused-continuations-multiply.md)
 - [`gyrefs format --force` deletes a shared disk file before it refuses](refused-format-deletes-shared-disk.md)
