@@ -27,3 +27,8 @@ Test: `SpaceLedgerTest.PreparedWriteRequestsNoReclamation`.
 
 In the failing run, five moves had started and not ended at 86 s, and no compaction ended after 24.8 s. The slow disk takes 1 to 4 s for each operation, which may explain that.
 Meanwhile each refused write waited for the whole 32 s.
+
+## Verification
+
+The seed passes on d3893dae with the fix, but its schedule changes before the moves stall. With the fix enabled on all nodes only from 25.65 s, which keeps the schedule up to the stalled call, the seed passes too.
+With the fix on node-1 alone from that time, its write returned, a call of node-0 exceeded the limit, and the five moves again did not end.
