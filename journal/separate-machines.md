@@ -21,3 +21,9 @@ One machine was cut off 14 s into a checkpoint with four ranks, and its processe
 byte was verified afterwards. That was no power loss: the discarding of its unsynced writes did not finish, probably because the mount daemon leaves its cgroup. The build had no lapses yet.
 
 The cluster lived for 20 minutes, of which its start took 3. Each case ran once, and the slowest machine changes within a minute, so ratios below about 1.3 prove nothing.
+
+## 700 machines: where does the time of the whole job go?
+
+This design has never run at the lab's size. Does the job of 3 TB and 200 GB complete, with every byte right, and at which share of the probe? Which of the metanodes, the leader,
+the connections and the slowest machines sets the pace with 2,800 ranks? Do a lapse, an expulsion, and the deaths of the metanode and of the leader each cost only seconds at the peak?
+The waits for sizes and appends grew from 64 to 253 machines, and first packets are delayed only above 256, so no smaller cluster answers this.
