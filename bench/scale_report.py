@@ -4,6 +4,7 @@
 import argparse
 from pathlib import Path
 
+from scale.breakdown import print_breakdowns
 from scale.records import FILE_NAME, load_steps
 from scale.report import LEGEND, print_steps
 
@@ -15,10 +16,15 @@ def main() -> None:
                         help="has copies of the result directories of the machines, at any depth")
     parser.add_argument("--row-count", type=int, default=5,
                         help="of the slowest nodes and block servers; 0 omits the table")
+    parser.add_argument("--breakdown", action="store_true",
+                        help="print instead where the time of each phase went, as Markdown")
     arguments = parser.parse_args()
     if not (steps := load_steps(arguments.directories)):
         parser.error(f"the directories contain no {FILE_NAME}")
-    print_steps(steps, arguments.row_count)
+    if arguments.breakdown:
+        print_breakdowns(steps)
+    else:
+        print_steps(steps, arguments.row_count)
 
 
 if __name__ == "__main__":

@@ -66,6 +66,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--directory", default="/dev/shm", help="for the mount point of a temporary tmpfs")
     parser.add_argument("--result-directory", type=resolve_path, help="keeps the input of scale_report.py")
     parser.add_argument("--row-count", type=int, default=3, help="of the slowest machines in the report")
+    parser.add_argument("--step", action="append", help="a step of the series, instead of the default ones")
     parser.add_argument("--run", metavar="COMMAND", help="run only this shell command on each machine, with "
                         "{prefix}, {index}, {count} and {directory} replaced")
     parser.add_argument("forecast_options", nargs="*", help="for `gyrefs bench forecast`, after --")
@@ -133,7 +134,8 @@ def prepare_machine(options: argparse.Namespace, index: int, result_directory: P
             f"--disk-size={DISK_SIZE_GIB}GiB", f"--key-file={Path.cwd() / 'key'}",
             f"--binary={options.benchmark_binary}", f"--ranks-per-mount={options.ranks_per_mount}",
             f"--separate-server-count={options.separate_server_count}", "--separate-managers",
-            f"--result-directory={result_directory / str(index)}", "series", *make_steps(options)]
+            f"--result-directory={result_directory / str(index)}", "series",
+            *(options.step or make_steps(options))]
 
 
 def compute_bound_seconds(records: list[Record], link_rates: Metrics, has_step_barrier: bool) -> float:

@@ -12,6 +12,8 @@ from commands import Metrics, run_command
 from scale.machine import FIRST_METRICS_PORT, Machine
 
 SCRAPE_TIMEOUT_SECONDS = 3
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+SECTOR_SIZE = 512
 SAMPLE = re.compile(r"^gyrefs_(\w+)\{(.*)\} (\S+)$", re.MULTILINE)
 LABEL = re.compile(r'(\w+)="([^"]*)"')
 CUMULATIVE_SUFFIXES = "_total", "_sum", "_count", "shard_write_seconds"
@@ -30,15 +32,26 @@ def parse_metrics(text: str) -> Metrics:
     return values
 
 
+def scrape_daemons(machine: Machine, timeout_seconds: float) -> list[str]:
+    """Returns the Prometheus page of each daemon that answers."""
+    pages = []
+    daemon_count = sum(machine.host in hosts
+                       for hosts in (machine.node_hosts, machine.server_hosts, machine.manager_hosts))
+    for port in range(FIRST_METRICS_PORT, FIRST_METRICS_PORT + daemon_count):
+        connection = http.client.HTTPConnection(machine.host, port, timeout_seconds)
+        with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(connection):
+            connection.request("GET", "/metrics")
+            pages.append(connection.getresponse().read().decode())
+    return pages
+
+
 def read_daemon_counters(machine: Machine) -> Metrics:
     """Omits a daemon that has exited or does not answer."""
     counters = {f"{name}.cpu_seconds": seconds for name, seconds in machine.get_cpu_seconds().items()}
-    for index, (name, process_id) in enumerate(machine.find_daemons().items()):
-        connection = http.client.HTTPConnection(machine.host, FIRST_METRICS_PORT + index,
-                                                SCRAPE_TIMEOUT_SECONDS)
-        with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(connection):
-            connection.request("GET", "/metrics")
-            counters |= parse_metrics(connection.getresponse().read().decode())
+    for page in scrape_daemons(machine, SCRAPE_TIMEOUT_SECONDS):
+        counters |= parse_metrics(page)
+    for name, process_id in machine.find_daemons().items():
+        with contextlib.suppress(OSError):
             # The first thread runs the event loop.
             run_time, wait_time, _ = Path(f"/proc/{process_id}/schedstat").read_text().split()
             counters[f"{name}.loop_cpu_seconds"] = int(run_time) / 1e9
@@ -48,9 +61,18 @@ def read_daemon_counters(machine: Machine) -> Metrics:
 
 def read_kernel_counters() -> Metrics:
     user, nice, system, idle, disk_wait, hard_interrupt, soft_interrupt, steal = (
-        int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in Path("/proc/stat").read_text().split()[1:9])
+        int(ticks) / TICKS_PER_SECOND for ticks in Path("/proc/stat").read_text().split()[1:9])
+    # `busy` includes `softirq`, and `idle` includes `iowait`.
     counters = {"cpu.busy_seconds": user + nice + system + hard_interrupt + soft_interrupt,
-                "cpu.idle_seconds": idle + disk_wait, "cpu.steal_seconds": steal}
+                "cpu.softirq_seconds": soft_interrupt, "cpu.idle_seconds": idle + disk_wait,
+                "cpu.iowait_seconds": disk_wait, "cpu.steal_seconds": steal}
+    with contextlib.suppress(OSError):
+        # The time in which at least one thread waited for a core.
+        counters["cpu.pressure_seconds"] = int(Path("/proc/pressure/cpu").read_text().split()[4][6:]) / 1e6
+    for _, _, name, *fields in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
+        counters |= {f"disk.{name}.read_bytes": int(fields[2]) * SECTOR_SIZE,
+                     f"disk.{name}.written_bytes": int(fields[6]) * SECTOR_SIZE,
+                     f"disk.{name}.busy_seconds": int(fields[9]) / 1e3}
     lines = (Path("/proc/net/snmp").read_text() + Path("/proc/net/netstat").read_text()).splitlines()
     for names, values in zip(lines[::2], lines[1::2]):
         counters |= {f"tcp.{name}": int(value) for name, value in zip(names.split(), values.split())

@@ -11,6 +11,9 @@ from pathlib import Path
 CONNECT_TIMEOUT_SECONDS = 120
 BARRIER_TIMEOUT_SECONDS = 300
 CLOCK_SAMPLE_COUNT = 30
+# Once this share of the machines has left a line, the others have only STRAGGLER_TIMEOUT_SECONDS.
+QUORUM_SHARE = 0.98
+STRAGGLER_TIMEOUT_SECONDS = 30
 
 
 @dataclass
@@ -56,9 +59,13 @@ class RendezvousServer(socketserver.ThreadingTCPServer):
 
     def collect_lines(self, sequence: int, indices: set[int], timeout_seconds: float) -> dict[int, str]:
         """Returns the lines of those of `indices` that arrive within `timeout_seconds`."""
+        deadline = time.monotonic() + timeout_seconds
         with self.exchange_changed:
             lines = self.exchanges[sequence].lines
-            self.exchange_changed.wait_for(lambda: indices <= lines.keys(), timeout_seconds)
+            self.exchange_changed.wait_for(lambda: len(indices & lines.keys()) >= QUORUM_SHARE * len(indices),
+                                           timeout_seconds)
+            self.exchange_changed.wait_for(lambda: indices <= lines.keys(),
+                                           min(deadline - time.monotonic(), STRAGGLER_TIMEOUT_SECONDS))
             return {index: line for index, line in lines.items() if index in indices}
 
     def send_reply(self, sequence: int, reply: str) -> None:

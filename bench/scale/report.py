@@ -1,5 +1,6 @@
 """Summarizes one step of a series: its rate, its slowest machines with their waits, and its errors."""
 
+import bisect
 import errno
 import json
 import re
@@ -13,11 +14,13 @@ from commands import Metrics
 
 from scale.records import Call, Record
 
-PROBE_LINE = re.compile(r"^(write|read):\d+:\d+:(\d+):\S+ +([\d.]+) MB/s", re.MULTILINE)
+PROBE_LINE = re.compile(r"^(?P<operation>write|read):\d+:\d+:(?P<call_count>\d+):\S+ +(?P<rate>[\d.]+) MB/s"
+                        r"(?:.*, +(?P<median_rate>[\d.]+) to the median)?", re.MULTILINE)
 DATA_OPERATIONS = "write", "read", "terrain_write", "terrain_read"
 CALL_COLUMNS = {"open": ("open", "open_read_only"), "data": DATA_OPERATIONS, "append": ("append",),
                 "close": ("fsync", "close")}
 WRITE_PHASES = "payload", "region", "token", "log", "size"
+FAULT_ATTRIBUTION_US = 1_000_000
 LEGEND = """\
 end      Seconds until the machine's last call has returned
 open, data, append, close
@@ -43,7 +46,7 @@ ProbeRates = dict[tuple[str, int], float]
 def parse_probe_rates(records: list[Record]) -> ProbeRates:
     """Of several variants for one key, the fastest counts."""
     matches = PROBE_LINE.findall("".join(record.output for record in records))
-    return dict(sorted(((operation, int(count)), float(rate)) for operation, count, rate in matches))
+    return dict(sorted(((operation, int(count)), float(rate)) for operation, count, rate, _ in matches))
 
 
 def get_end_seconds(call: Call) -> float:
@@ -168,6 +171,33 @@ def format_calls(records: list[Record], start_seconds: float) -> list[str]:
     return lines
 
 
+def format_faults(records: list[Record]) -> list[str]:
+    """Shows the calls of the machines without a fault, from each fault until the next one."""
+    events = sorted((seconds, f"{description} on {record.host}")
+                    for record in records for seconds, description in record.events)
+    if not events:
+        return []
+    events.insert(0, (0, "before the first fault"))
+    times = [seconds for seconds, _ in events]
+    intervals: list[list[tuple[Call, str]]] = [[] for _ in events]
+    for record in records:
+        for call in [] if record.events else get_rank_calls(record):
+            # A call that a fault stalls may have started shortly before it.
+            seconds = (call.start_us + min(call.latency_us, FAULT_ATTRIBUTION_US)) / 1e6
+            intervals[max(0, bisect.bisect(times, seconds) - 1)].append((call, record.host))
+    lines = []
+    for (seconds, description), calls in zip(events, intervals):
+        line = f"  at {seconds:.1f} s, {description}: {len(calls)} calls elsewhere"
+        if calls:
+            call, host = max(calls, key=lambda entry: entry[0].latency_us)
+            line += (f", {sum(call.error_number != 0 for call, _ in calls)} failed, the longest "
+                     f"{call.latency_us / 1e6:.2f} s "
+                     f"({call.operation} on {host} at {call.start_us / 1e6:.1f} s)")
+        lines.append(line)
+    return lines + [f"  {record.host} had {sum(call.error_number != 0 for call in record.calls)} failed calls"
+                    for record in records if record.events and record.calls]
+
+
 def has_probe_reached_its_deadline(records: list[Record]) -> bool:
     """A machine stops one second before the end of the time slot, even if it has bytes left."""
     words = shlex.split(records[0].step)
@@ -190,6 +220,7 @@ def format_step(records: list[Record], probe_rates: ProbeRates, row_count: int) 
     if start_times := [call.start_us for record in records for call in get_rank_calls(record)]:
         lines += format_calls(records, min(start_times) / 1e6)
         lines += format_machines(records, row_count, min(start_times) / 1e6) if row_count else []
+    lines += format_faults(records)
     if failures := find_benchmark_report(records).get("rank_failures"):
         lines.append(f"  {len(failures)} FAILED RANKS, first {failures[0]}")
     if expulsion_count := sum_counters(records).get("manager.forced_expulsion_total"):

@@ -10,7 +10,7 @@
 
 The benchmarks are those of --binary, whichever version the daemons have. After a failure, the series
 continues at the next `up`, `probe` or `down`, without the machines that do not answer. The first machine
-prints a line for each step. Each machine stores its calls and counters in --result-directory.
+prints a line for each step. Each machine stores its calls, counters and samples in --result-directory.
 """
 
 import argparse
@@ -28,15 +28,19 @@ from pathlib import Path
 from commands import BenchmarkError
 
 from scale.counters import measure_cpu_speed, read_counters, read_round_trip_times, subtract_counters
+from scale.faults import Fault, FaultInjector, parse_fault
 from scale.lockstep import Agreement, Lockstep
-from scale.machine import FIRST_METRICS_PORT, Machine
+from scale.machine import FIRST_METRICS_PORT, MOUNT_TIMEOUT_SECONDS, Machine
 from scale.records import Record, parse_timeline, save_records
 from scale.rendezvous import CONNECT_TIMEOUT_SECONDS
+from scale.sampler import Sampler
 
 # For the other machines, once the first one has arrived at a barrier.
 BARRIER_TIMEOUT_SECONDS = 30
-# The probe fills its file and connects to its peers meanwhile.
+# The probe fills its file and connects to its peers meanwhile, which takes longer in a large network.
 PROBE_START_DELAY_SECONDS = 6
+PROBE_START_DELAY_SECONDS_PER_MACHINE = 0.02
+SEED = 1
 MAX_LOG_LINE_COUNT = 20
 MAX_MESSAGE_LENGTH = 300
 # The monitor makes 200 calls a second. Only the longer ones are stored.
@@ -55,6 +59,10 @@ def parse_forecast_options(words: list[str]) -> tuple[argparse.Namespace, list[s
     parser.add_argument("--phases", default="prepare,terrain,checkpoint,verify")
     parser.add_argument("--start-after", type=float, default=0,
                         help="seconds after the start of the series, to meet a fault that is scheduled")
+    parser.add_argument("--fault", type=parse_fault, action="append", default=[],
+                        metavar="SECONDS:TARGET:ACTION",
+                        help="in the checkpoint; TARGET is an index above 0, metanode or leader; ACTION is "
+                        "kill (all daemons of the machine) or pause=SECONDS (its mount daemon)")
     return parser.parse_known_args(words)
 
 
@@ -84,8 +92,11 @@ class Series:
         self.timeline_path = machine.directory / "timeline.csv"
         self.records: list[Record] = []
         self.log_offsets = {path: path.stat().st_size for path in machine.output_directory.glob("*.log")}
+        self.sampler = Sampler(machine)
+        # The nodes of the last checkpoint that this series has written.
+        self.writer_hosts: list[str] = []
         self.lockstep = Lockstep(machine)
-        self.agreement = self.lockstep.wait_for_machines(CONNECT_TIMEOUT_SECONDS)
+        self.wait_for_machines(CONNECT_TIMEOUT_SECONDS)
 
     def run_steps(self) -> bool:
         """Returns false if a step has failed on any machine, or was skipped."""
@@ -110,7 +121,6 @@ class Series:
                 return run_action(partial(self.run_probe, binary, float(slot_seconds), mib, variants))
             case ["up", binary, *toml_lines]:
                 machine.binary = binary
-                machine.exclude_hosts({machine.hosts[index] for index in self.agreement.excluded_indices})
                 toml_lines.append(f"metrics_port = {FIRST_METRICS_PORT}")
                 # `format` refuses while a manager runs.
                 return (self.run_everywhere(machine.kill_daemons)
@@ -122,12 +132,7 @@ class Series:
             case ["forecast", *option_words]:
                 options, other_words = parse_forecast_options(option_words)
                 time.sleep(max(0, options.start_after - self.agreement.elapsed_seconds))
-                node_count = len(machine.node_hosts)
-                arguments = ["forecast", "--seed=1", "--split-terrain", *other_words,
-                             f"--size={options.mib * node_count}MiB",
-                             f"--terrain-size={options.terrain_mib * node_count}MiB"]
-                return all(run_action(partial(self.run_benchmark, [*arguments, f"--phases={phase}"],
-                                              options.ranks_per_mount), phase)
+                return all(run_action(partial(self.run_forecast, options, other_words), phase)
                            for phase in options.phases.split(","))
             case ["bench", *arguments]:
                 return run_action(partial(self.run_benchmark, arguments, None))
@@ -140,6 +145,7 @@ class Series:
 
     def wait_for_machines(self, timeout_seconds: float, error: str = "") -> Agreement:
         self.agreement = self.lockstep.wait_for_machines(timeout_seconds, error)
+        self.machine.exclude_hosts({self.machine.hosts[index] for index in self.agreement.excluded_indices})
         if self.agreement.error:
             self.print_line(f"FAILED {self.agreement.error}")
         return self.agreement
@@ -154,8 +160,10 @@ class Series:
         start_time = self.wait_for_machines(BARRIER_TIMEOUT_SECONDS).unix_time
         record = Record(len(self.records), step, machine.binary, machine.host, start_time, phase)
         self.timeline_path.write_text("")
-        record.error = catch_error(lambda: action(record))
-        record.seconds = round(time.time() - start_time, 2)
+        with Sampler(machine) as self.sampler:
+            record.error = catch_error(lambda: action(record))
+            record.seconds = round(time.time() - start_time, 2)
+        record.samples = self.sampler.samples
         # A benchmark that succeeds ends at the same time on all machines.
         has_ended_everywhere = bool(record.output) and not record.error
         remaining_seconds = 0 if has_ended_everywhere else self.arguments.step_timeout - record.seconds
@@ -185,20 +193,38 @@ class Series:
         save_records(self.records, self.result_directory)
 
     def start_daemons(self, record: Record) -> None:
-        self.machine.start_daemons(self.arguments.step_timeout)
+        self.machine.start_daemons(min(self.arguments.step_timeout, MOUNT_TIMEOUT_SECONDS))
 
     def run_probe(self, binary: str, slot_seconds: float, mib: str, variants: list[str],
                   record: Record) -> None:
         machine = self.machine
-        if machine.host not in machine.data_hosts:
+        # The probe needs consecutive indices, and fails everywhere if one of its machines is missing.
+        machine_count = min([len(machine.data_hosts), *self.agreement.excluded_indices])
+        if machine.index >= machine_count:
             return
         path = self.arguments.disk.with_suffix(".probe")
+        delay_seconds = PROBE_START_DELAY_SECONDS + PROBE_START_DELAY_SECONDS_PER_MACHINE * machine_count
         try:
-            self.run_program([binary, self.arguments.prefix, machine.index, len(machine.data_hosts), path,
-                              record.start_time + PROBE_START_DELAY_SECONDS, slot_seconds, mib, *variants],
-                             PROBE_START_DELAY_SECONDS + len(variants) * slot_seconds + 10, record)
+            self.run_program([binary, self.arguments.prefix, machine.index, machine_count, path,
+                              record.start_time + delay_seconds, slot_seconds, mib, *variants],
+                             delay_seconds + len(variants) * slot_seconds + 10, record)
         finally:
             path.unlink(missing_ok=True)
+
+    def run_forecast(self, options: argparse.Namespace, other_words: list[str], record: Record) -> None:
+        machine = self.machine
+        faults: list[Fault] = []
+        if record.phase == "checkpoint":
+            self.writer_hosts, faults = list(machine.node_hosts), options.fault
+        elif record.phase == "verify" and self.writer_hosts not in ([], machine.node_hosts):
+            raise BenchmarkError("a machine that has written the checkpoint is excluded")
+        node_count = len(machine.node_hosts)
+        arguments = ["forecast", f"--seed={SEED}", "--split-terrain", *other_words,
+                     f"--phases={record.phase}", f"--size={options.mib * node_count}MiB",
+                     f"--terrain-size={options.terrain_mib * node_count}MiB"]
+        injector = FaultInjector(machine, self.sampler, record, machine.mount / f"forecast-{SEED}/checkpoint")
+        with injector.schedule_faults(faults):
+            self.run_benchmark(arguments, options.ranks_per_mount, record)
 
     def run_benchmark(self, arguments: list[str], ranks_per_mount: int | None, record: Record) -> None:
         if self.machine.host in self.machine.node_hosts:
@@ -213,6 +239,7 @@ class Series:
         with open(output_path, "w") as output, open(error_path, "w") as errors:
             process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=output,
                                        stderr=errors)
+        self.sampler.program_process_id = process.pid
         try:
             process.wait(timeout_seconds)
         except subprocess.TimeoutExpired:

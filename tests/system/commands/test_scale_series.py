@@ -10,7 +10,7 @@ from harness import run_concurrently
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "bench"))
 
-from scale import counters, lockstep, records, report  # noqa: E402
+from scale import breakdown, counters, faults, lockstep, records, rendezvous, report  # noqa: E402
 from shaped_network import compute_bound_seconds  # noqa: E402
 
 
@@ -46,6 +46,14 @@ def test_series_continues_without_a_machine_that_misses_a_barrier(locksteps):
         locksteps[2].wait_for_machines(0)
 
 
+def test_barrier_ends_soon_after_its_quorum(locksteps, monkeypatch):
+    monkeypatch.setattr(rendezvous, "QUORUM_SHARE", 0.5)
+    monkeypatch.setattr(rendezvous, "STRAGGLER_TIMEOUT_SECONDS", 0)
+    agreements = run_concurrently([lambda machine=machine: machine.wait_for_machines(3600)
+                                   for machine in locksteps[:2]])
+    assert [agreement.excluded_indices for agreement in agreements] == [[2], [2]]
+
+
 def make_record(host, timeline, **values):
     return records.Record(0, "forecast", "gyrefs", host, 100, "checkpoint",
                           calls=records.parse_timeline("\n".join(timeline), 100), **values)
@@ -68,6 +76,47 @@ def test_report_names_the_slow_machine_its_wait_and_the_slow_block_server(tmp_pa
     assert "FAILED CALLS {'EIO': 1} on b; write of rank 1 on b at 0.0 s took 5.00 s" in lines
     assert lines[-4:] == ["end data token slower", "median 3.00 3.00 2.00 0.00", "node b 5.00 5.00 4.00 0.00",
                           "server a 1.00 1.00 0.00 3.00"]
+
+
+def test_stored_calls_and_samples_keep_their_resolution(tmp_path):
+    samples = [{"unix_seconds": 100 + index, "cpu.busy_seconds": 7 + index * 0.004} for index in range(501)]
+    timeline = [f"{index % 2},write,{100_000_000 + index * 1040},740,1234567,0" for index in range(1000)]
+    records.save_records([make_record("a", timeline, samples=samples)], tmp_path)
+    (record,), = records.load_steps([tmp_path])
+    assert record.calls[-1] == (1, "write", 1_039_000, 700, 1_230_000, 0)
+    assert record.samples[-1] == pytest.approx({"unix_seconds": 600, "cpu.busy_seconds": 2})
+
+
+def test_breakdown_separates_the_kernel_lock_and_names_the_cause_of_the_tail():
+    def make_machine(index, write_seconds, stolen_share):
+        samples = [{"unix_seconds": 100 + seconds, "cpu.steal_seconds": stolen_share * seconds,
+                    "cpu.idle_seconds": (1 - stolen_share) * seconds} for seconds in (0, 30)]
+        timeline = [f"{2 * index + rank},{call},0" for rank in (0, 1) for call in (
+            f"write,100000000,{write_seconds}000000,5000000",
+            f"append,{100 + write_seconds}000000,{1 + rank}000000,0")]
+        return make_record(f"host{index}", timeline, samples=samples)
+
+    step = [*(make_machine(index, 8, 0) for index in range(9)), make_machine(9, 18, 0.5)]
+    probe_output = "write:16:2:2:fixed:18  1.0 MB/s per machine to the slowest,  2.0 to the median"
+    text = breakdown.format_breakdown(step, probe_output)
+    assert "Limit: 5.0 s at the probe's 2.0 MB/s (4.00 x)" in text
+    assert "90% after 10.0 s, and all after 20.0 s. The last 1 were late for: stolen CPU time (1)" in text
+    assert "| Rank time %: append, waiting for the kernel's lock | 4.5 | 5.0 | 2.5 | 2.5 |" in text
+    assert "| CPU %: stolen | 5.0 | 0.0 | 50.0 | 50.0 |" in text
+
+
+def test_report_attributes_a_stalled_call_to_its_fault():
+    step = [make_record("a", ["0,write,101000000,100000,1,0", "0,append,104900000,6000000,1,5"]),
+            make_record("b", ["1,write,104000000,9000000,1,0"], events=[(5, "kill metanode")])]
+    assert report.format_faults(step)[1:] == [
+        "  at 5.0 s, kill metanode on b: 1 calls elsewhere, 1 failed, "
+        "the longest 6.00 s (append on a at 4.9 s)", "  b had 0 failed calls"]
+
+
+@pytest.mark.parametrize("text", ["5:0:kill", "5:3:pause=0", "5:3", "leader:kill"])
+def test_invalid_fault_is_rejected(text):
+    with pytest.raises(ValueError):
+        faults.parse_fault(text)
 
 
 @pytest.mark.parametrize("rate, is_truncated", [(40.4, True), (47.7, False)])
