@@ -21,6 +21,10 @@ CALL_COLUMNS = {"open": ("open", "open_read_only"), "data": DATA_OPERATIONS, "ap
                 "close": ("fsync", "close")}
 WRITE_PHASES = "payload", "region", "token", "log", "size"
 FAULT_ATTRIBUTION_US = 1_000_000
+# The histograms of the table of roles, by column.
+ROLE_HISTOGRAMS = {"metanode": "metanode", "queue": "append_queue", "commit": "append_commit",
+                   "watchers": "append_announcement", "notice": "size_announcement",
+                   "forward": "append_forwarding"}
 LEGEND = """\
 end      Seconds until the machine's last call has returned
 open, data, append, close
@@ -37,7 +41,17 @@ retrans  Retransmitted TCP segments
 slower   The time that all writers waited for its block server, divided by that for the median one of a stripe
 weight   Its block server's relative share of new shards, at the end
 served   MB that its block server has written and read
-disk     Mean ms of those requests within the block server"""
+disk     Mean ms of those requests within the block server
+
+The busiest metanodes and relays, and the managers, also have these columns:
+loop     Percent of one core that the event loop of the node or manager has used
+calls    Requests per second that it has served as a metanode
+relayed  Append batches and size notices per second that it has sent as a relay
+metanode Mean ms of a request as a metanode
+queue, commit, watchers
+         Mean ms of an append request there: until its commit starts, the commit, and the announcement
+notice   Mean ms of a size announcement
+forward  Mean ms of an append batch that it has forwarded"""
 
 # MB/s for each machine, by operation and the number of concurrent calls.
 ProbeRates = dict[tuple[str, int], float]
@@ -111,25 +125,62 @@ def make_row(record: Record, sums: Metrics, start_seconds: float) -> Metrics:
         "disk": 1e3 * compute_ratio(sum_served("latency_seconds_sum"), sum_served("latency_seconds_count"))}
 
 
-def format_machines(records: list[Record], row_count: int, start_seconds: float) -> list[str]:
-    sums = sum_counters(records)
-    rows = {record.host: make_row(record, sums, start_seconds) for record in records}
+def make_role_row(record: Record, machine_row: Metrics, seconds: float) -> Metrics:
+    def get_counter(name: str) -> float:
+        return sum(record.counters.get(f"{role}.{name}", 0) for role in ("node", "manager"))
+
+    relayed_count = (get_counter("append_forwarding_latency_seconds_count")
+                     + get_counter("relayed_size_notice_total"))
+    row = {name: machine_row[name] for name in ("busy", "steal", "rtt", "served")}
+    row |= {"loop": 100 * compute_ratio(get_counter("loop_cpu_seconds"), seconds),
+            "calls": compute_ratio(get_counter("metanode_latency_seconds_count"), seconds),
+            "relayed": compute_ratio(relayed_count, seconds)}
+    return row | {column: 1e3 * compute_ratio(get_counter(f"{name}_latency_seconds_sum"),
+                                              get_counter(f"{name}_latency_seconds_count"))
+                  for column, name in ROLE_HISTOGRAMS.items()}
+
+
+def format_table(rows: dict[str, Metrics],
+                 selections: list[tuple[str, Callable[[str], float], int]]) -> list[str]:
+    """Shows the median, and for each (label, get_value, count) the hosts with the largest values."""
     columns = [name for name in max(rows.values(), key=len) if any(row.get(name) for row in rows.values())]
 
     def format_row(label: str, row: Metrics) -> str:
         cells = (f"{row[name]:.{0 if row[name] >= 100 else 1 if row[name] >= 10 else 2}f}"
                  if name in row else "-" for name in columns)
-        return f"  {label:<22}" + "".join(f"{cell:>8}" for cell in cells)
-
-    def format_largest(label: str, get_value: Callable[[Metrics], float], count: int) -> list[str]:
-        hosts = sorted(rows, key=lambda host: -get_value(rows[host]))[:count]
-        return [format_row(f"{label} {host}", rows[host]) for host in hosts if get_value(rows[host]) > 0]
+        return f"  {label:<22}" + "".join(f"{cell:>9}" for cell in cells)
 
     medians = {name: statistics.median(row[name] for row in rows.values() if name in row) for name in columns}
-    return [" " * 24 + "".join(f"{name:>8}" for name in columns), format_row("median", medians),
-            *format_largest("node", lambda row: sum(row.get(name, 0) for name in CALL_COLUMNS), row_count),
-            *format_largest("server", lambda row: row["slower"], row_count),
-            *format_largest("busiest", lambda row: row["busy"], 1)]
+    return [" " * 24 + "".join(f"{name:>9}" for name in columns), format_row("median", medians),
+            *(format_row(f"{label} {host}", rows[host]) for label, get_value, count in selections
+              for host in sorted(rows, key=get_value, reverse=True)[:count] if get_value(host) > 0)]
+
+
+def format_machines(records: list[Record], row_count: int, start_seconds: float) -> list[str]:
+    sums = sum_counters(records)
+    rows = {record.host: make_row(record, sums, start_seconds) for record in records}
+    seconds = max(record.seconds for record in records)
+    role_rows = {record.host: make_role_row(record, rows[record.host], seconds) for record in records}
+    manager_seconds = {record.host: record.counters.get("manager.cpu_seconds", 0) for record in records}
+    lines = format_table(rows, [
+        ("node", lambda host: sum(rows[host].get(name, 0) for name in CALL_COLUMNS), row_count),
+        ("server", lambda host: rows[host]["slower"], row_count),
+        ("busiest", lambda host: rows[host]["busy"], 1)])
+    if not any(row["calls"] for row in role_rows.values()):
+        return lines
+    return lines + format_table(role_rows, [
+        ("metanode", lambda host: role_rows[host]["calls"], row_count),
+        ("relay", lambda host: role_rows[host]["relayed"], row_count),
+        ("manager", manager_seconds.__getitem__, row_count)]) + format_appends(sums)
+
+
+def format_appends(sums: Metrics) -> list[str]:
+    parts = []
+    for path in "direct", "relayed":
+        if count := sums.get(f"node.{path}_append_latency_seconds_count"):
+            seconds = sums.get(f"node.{path}_append_latency_seconds_sum", 0)
+            parts.append(f"{count:.0f} {path}, mean {1e3 * seconds / count:.1f} ms")
+    return [f"  append requests: {'; '.join(parts)}"] if parts else []
 
 
 def format_rates(records: list[Record], probe_rates: ProbeRates) -> list[str]:

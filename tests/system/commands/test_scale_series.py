@@ -119,6 +119,19 @@ def test_invalid_fault_is_rejected(text):
         faults.parse_fault(text)
 
 
+def test_report_shows_the_phases_of_an_append_at_the_busiest_metanode():
+    def make_histogram(name, count, seconds):
+        return {f"node.{name}_latency_seconds_count": count, f"node.{name}_latency_seconds_sum": seconds}
+
+    step = [make_record("a", ["0,append,100000000,9000,64,0"], seconds=2,
+                        counters=make_histogram("direct_append", 100, 0.9)),
+            make_record("b", [], seconds=2, counters=make_histogram("metanode", 100, 0.6)
+                        | make_histogram("append_commit", 100, 0.4))]
+    lines = [" ".join(line.split()) for line in report.format_step(step, {}, 1).splitlines()]
+    assert lines[-4:] == ["calls metanode commit", "median 25.0 3.00 2.00", "metanode b 50.0 6.00 4.00",
+                          "append requests: 100 direct, mean 9.0 ms"]
+
+
 @pytest.mark.parametrize("rate, is_truncated", [(40.4, True), (47.7, False)])
 def test_report_shows_a_probe_that_its_time_slot_has_ended(rate, is_truncated):
     record = records.Record(0, "probe stripe_probe 27 1000 write:16:2:1:fixed:18", "gyrefs", "a", 100,
