@@ -12,6 +12,7 @@ struct CpuTimes {
   uint32_t core_count = 1;
   uint64_t total_time = 0;
   uint64_t idle_time = 0;
+  uint64_t stolen_time = 0;
 };
 
 // The use of those cores by all processes of the machine. Time that a hypervisor steals counts as used.
@@ -19,6 +20,8 @@ struct CpuLoad {
   uint32_t core_count = 1;
   // From 0 to 1.
   double utilization = 0;
+  // The part of `utilization` for which the cores have waited for their hypervisor.
+  double stolen_fraction = 0;
 
   double count_idle_cores() const { return core_count * (1 - utilization); }
 };

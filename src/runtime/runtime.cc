@@ -12,9 +12,12 @@ CpuLoad Runtime::get_cpu_load() {
   cpu_load_.core_count = cpu_times_.core_count;
   // The times decrease when the process loses a core.
   if (cpu_times_.total_time > previous.total_time && cpu_times_.idle_time >= previous.idle_time) {
-    const double idle_fraction = static_cast<double>(cpu_times_.idle_time - previous.idle_time) /
-                                 static_cast<double>(cpu_times_.total_time - previous.total_time);
-    cpu_load_.utilization = std::max(0.0, 1 - idle_fraction);
+    const auto compute_fraction = [&](uint64_t CpuTimes::* time) {
+      return static_cast<double>(cpu_times_.*time - std::min(cpu_times_.*time, previous.*time)) /
+             static_cast<double>(cpu_times_.total_time - previous.total_time);
+    };
+    cpu_load_.utilization = std::max(0.0, 1 - compute_fraction(&CpuTimes::idle_time));
+    cpu_load_.stolen_fraction = std::min(cpu_load_.utilization, compute_fraction(&CpuTimes::stolen_time));
   }
   return cpu_load_;
 }

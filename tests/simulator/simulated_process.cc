@@ -169,6 +169,8 @@ CpuTimes SimulatedProcess::read_cpu_times() {
   accounted_cpu_times_.core_count = external_cpu_load_.core_count;
   accounted_cpu_times_.total_time += (elapsed * external_cpu_load_.core_count).count();
   accounted_cpu_times_.idle_time += std::max(idle_time, 0ns).count();
+  accounted_cpu_times_.stolen_time +=
+      scale_duration(elapsed * external_cpu_load_.core_count, external_cpu_load_.stolen_fraction).count();
   return accounted_cpu_times_;
 }
 

@@ -11,6 +11,7 @@ CpuTimes parse_cpu_times(std::istream& statistics, const cpu_set_t& cores) {
   constexpr std::string_view kPrefix = "cpu";
   constexpr size_t kIdleIndex = 3;
   constexpr size_t kIoWaitIndex = 4;
+  constexpr size_t kStealIndex = 7;
   CpuTimes times{.core_count = 0};
   std::string line;
   // The first line has the sums of all cores.
@@ -26,6 +27,7 @@ CpuTimes parse_cpu_times(std::istream& statistics, const cpu_set_t& cores) {
     ++times.core_count;
     times.total_time += std::reduce(tick_counts.begin(), tick_counts.end());
     times.idle_time += tick_counts[kIdleIndex] + tick_counts[kIoWaitIndex];
+    times.stolen_time += tick_counts[kStealIndex];
   }
   times.core_count = std::max(times.core_count, 1U);
   return times;

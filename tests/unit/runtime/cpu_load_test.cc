@@ -22,6 +22,7 @@ TEST(CpuLoadTest, SumsTimesOfAllowedCores) {
   EXPECT_EQ(times.core_count, 2U);
   EXPECT_EQ(times.total_time, 717U);
   EXPECT_EQ(times.idle_time, 290U);
+  EXPECT_EQ(times.stolen_time, 308U);
 }
 
 TEST(CpuLoadTest, AveragesSinceLastMeasurement) {
@@ -31,8 +32,9 @@ TEST(CpuLoadTest, AveragesSinceLastMeasurement) {
   process.set_external_cpu_load({.core_count = 4, .utilization = 0.5});
   simulator.run_for(kMinLoadInterval / 2);
   EXPECT_EQ(process.get_cpu_load().utilization, 0);
-  process.set_external_cpu_load({.core_count = 4, .utilization = 1});
+  process.set_external_cpu_load({.core_count = 4, .utilization = 1, .stolen_fraction = 0.5});
   simulator.run_for(kMinLoadInterval / 2);
+  EXPECT_NEAR(process.get_cpu_load().stolen_fraction, 0.25, 1e-6);
   EXPECT_NEAR(process.get_cpu_load().count_idle_cores(), 1, 1e-6);
 }
 
