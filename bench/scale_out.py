@@ -41,7 +41,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--separate-server-count", type=int, default=0,
                         help="for `series`: that many machines have only a block server, the others a node")
     parser.add_argument("--separate-managers", action="store_true",
-                        help="for `series`: the last three machines have only a manager")
+                        help="for `series`: the last three machines have a manager and an idle mount")
+    parser.add_argument("--no-spare-nodes", dest="spare_nodes", action="store_false",
+                        help="with --separate-managers: their machines have no idle mount")
     parser.add_argument("--result-directory", type=Path, help="for `series`; DIRECTORY/results by default")
     parser.add_argument("--step-timeout", type=float, default=120,
                         help="for `series`: seconds for the mounts, and for each phase of a benchmark")

@@ -28,6 +28,8 @@ class Machine:
         self.manager_hosts = self.hosts[len(self.data_hosts):] or self.hosts[:MANAGER_COUNT]
         self.server_hosts = self.data_hosts[:server_count or None]
         self.node_hosts = self.data_hosts[server_count:]
+        # Their nodes run no ranks, and so get the metanode roles of the shared files.
+        self.spare_hosts = self.hosts[len(self.data_hosts):] if arguments.spare_nodes else []
         # Of the daemons.
         self.binary: str = arguments.binary
         self.directory: Path = arguments.directory
@@ -38,7 +40,7 @@ class Machine:
 
     def exclude_hosts(self, hosts: set[str]) -> None:
         """Omits `hosts` from later configurations and benchmarks."""
-        for role_hosts in self.manager_hosts, self.server_hosts, self.node_hosts:
+        for role_hosts in self.manager_hosts, self.server_hosts, self.node_hosts, self.spare_hosts:
             role_hosts[:] = [host for host in role_hosts if host not in hosts]
 
     def format_disk(self, *toml_lines: str, forces_format: bool = False) -> None:
@@ -65,7 +67,7 @@ class Machine:
             self.start_process("block-server", "block-server", self.config_file, f"disk-{self.host}")
         if self.host in self.manager_hosts and "manager" not in daemons:
             self.start_process("manager", "manager", self.config_file, f"manager-{self.host}")
-        if self.host in self.node_hosts and "node" not in daemons:
+        if self.host in self.node_hosts + self.spare_hosts and "node" not in daemons:
             self.start_node(timeout_seconds)
 
     def kill_daemons(self) -> None:
