@@ -1,34 +1,55 @@
-# `splice` ends at an obsolete size during a local truncation (open)
+# `splice` ended at an obsolete size during a local truncation
 
-`test_racing_calls_have_the_outcomes_of_a_local_disk` failed in one of three whole runs with Linux 7.3, in round 286 of seed 1.
+`test_racing_calls_have_the_outcomes_of_a_local_disk` failed in round 286 of seed 1, in about 14% of its runs, on one build of Linux 7.3.
 
 1. A file has 32,828 bytes. A thread on node A starts `truncate` to 40,960, so A's kernel accepts no lower size.
-2. Node B truncates the file to 0, and returns. A defers its correction.
+2. Node B truncates the file to 0, and returns. A leaves its correction to the reply to the local truncation.
 3. A thread on A calls `splice` for 4,096 bytes at 32,768. Its READ waits, and gets the zeros of the file of 40,960 bytes.
 4. The call returns 60 zeros. A local disk gives 0 or 4,096. The bytes are right, and the count is that of the old size.
 
-## Reproduction
+## Cause
 
-`tests/system/support/run_differential.py MOUNT MOUNT MOUNT --round 286`, on 24 clusters at once:
+The design assumed that `splice` reads the size after its READ, and the daemon does raise the size before it answers that READ. The result depends on the kernel build.
+All rows run `run_differential.py --round 286` on 6 to 24 clusters at once:
 
-| Version | Failed rounds |
+| Kernel | Version | Failed rounds |
+|---|---|---|
+| Without the io_uring offset defect, as 7.3.0-fc-v892 | `d6fd493` | 35 of 2,379 |
+| | `f65ffabd` | 40 of 629 |
+| | `93437ff7` | 40 of 276 |
+| 7.3.0-fc-v793 | `8ff06373` | 0 of about 1,800, most of them with added log lines |
+| 7.3.0-fc-v793, with the emulation below | `8ff06373` | 20 of 173 |
+
+Every published `filemap_splice_read` that we found reads the size after the READ, and so does v793: a minimal FUSE server that raises the size during the READ got 4,096 bytes
+from `splice` and `sendfile`, also with a pending SETATTR. We first took that for a refutation of the cut, and searched the daemon in vain. The log of the failed run then showed the other kernel build.
+
+That build was not available for the fix, and we did not find its source. So we emulated the suspected behaviour: `journal/patches/splice-cut-at-cached-size.patch` (base `8ff06373`) makes the test
+cut each `splice` and `sendfile` at the size from `statx(AT_STATX_DONT_SYNC)`. It gives the same wrong result of the same call at nearly the same rate.
+**The cut is therefore inferred, and the fix is verified only against that emulation.**
+
+## Fix
+
+| Change | Failed rounds with the emulation |
 |---|---|
-| `d6fd493` | 35 of 2,379 |
-| `f65ffabd` | 40 of 629 |
-| `93437ff7` | 40 of 276 |
+| None | 20 of 173 |
+| The node sets the size marker before it answers the announcement. The reply to the local truncation replaces it under the inode lock, so no write sees it. | 2 of 396 |
+| An empty read also waits for the announcement of its generation. | 0 of 974 |
 
-So the release has it, and later changes of timing have made it more frequent.
+In those two rounds, an empty `copy_file_range` had shown the truncation before its announcement, and the next call took the old size. A read with data already waited for the announcement.
+An empty one now sends one report for each generation that it does not know to be announced.
 
-## What is known
-
-The design assumes that `splice` reads the size after its READ. The daemon does raise the size first: a log showed that in five of five failures, and the agent read 40,960 after each of 194 raises.
-So this kernel seems to cut the length before the READ, as it does for `copy_file_range`. That is inferred, not read in its source.
-
-## Untried fixes
-
-| Idea | Risk |
+| Rejected | Reason |
 |---|---|
-| Set the size marker while a correction is deferred, so that no call is cut | The reply to the local truncation must replace it, and READs must wait for that. |
-| Fail the call with EINTR, like `copy_file_range` | The kernel ignores a failed read-ahead, so its repetition must fail too. Page faults must be exempt. |
+| Fail the READ with EINTR, like `copy_file_range` | A READ does not show whether its call was cut, so all kernels would get that error. A second reader of the page could still take it from the first one's repetition. |
+| Let the remote truncation wait for the local one | Two truncations would wait for each other. |
+| Set the marker for each announcement during a local truncation | A node announces its own truncation to itself, so each of 100 plain `ftruncate` calls set a marker. After its removal, all pages beyond the end count as cached, and later writes would invalidate them. So the requested size sets none, unless another node reports a truncation to it. |
 
-The test is unchanged, and can fail until then.
+**Tests:** `PendingTruncationTest` and `SizePublicationTest.EmptyReadWaitsForTheAnnouncementOfATruncation`. The differential test is unchanged.
+
+## What remains on a kernel that cuts
+
+These follow from reading. The emulation showed none of them. Each needs a `splice` to start while the size is obsolete, and the file to outgrow that size before its READ.
+
+- The size stems from an append that took its offset before a truncation.
+- The correction waits for a `fallocate`, a copy into the file, or a SETATTR that sets no size.
+- A read has shown a truncation to the size that the local truncation requests, and that truncation has not returned.

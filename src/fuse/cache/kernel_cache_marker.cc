@@ -37,16 +37,57 @@ Task<> KernelCache::suspend_size(InodeId inode) {
   for (const NodeReference& node : nodes_.get_nodes(inode)) {
     if (node->reader_count == 0) continue;
     const Mutex::Permit lock = co_await node->update_mutex.acquire();
-    const uint64_t size = std::min(node->size.get_size(), node->size.get_lower_bound());
-    const uint64_t marker = node->size.has_had_optional_marker ? make_size_marker(size) : kSizeMarker;
-    node->size.record_excessive_size(marker);
-    // The marker would turn the zeros after the end of the last page into data.
-    co_await pages_.invalidate_pages(inode, {size, kInfinity});
-    co_await wait_for_unapplied_replies(*node, SizeEffect::kRead);
-    const std::shared_ptr<Event> raised = pages_.start_notification(
-        inode, {.node_id = node->id, .outdated_ranges = {kAttributesOnly}, .minimum_size = marker});
-    co_await raised->wait();
+    co_await set_marker(node, node->size.has_had_optional_marker);
   }
+}
+
+// Runs under update_mutex. See make_size_marker for `keeps_low_bits`.
+Task<> KernelCache::set_marker(NodeReference node, bool keeps_low_bits) {
+  const InodeId inode = node->attributes.inode;
+  const uint64_t size = std::min(node->size.get_size(), node->size.get_lower_bound());
+  const uint64_t marker = keeps_low_bits ? make_size_marker(size) : kSizeMarker;
+  node->size.record_excessive_size(marker);
+  // The marker would turn the zeros after the end of the last page into data.
+  co_await pages_.invalidate_pages(inode, {size, kInfinity});
+  co_await wait_for_unapplied_replies(*node, SizeEffect::kRead);
+  const std::shared_ptr<Event> raised = pages_.start_notification(
+      inode, {.node_id = node->id, .outdated_ranges = {kAttributesOnly}, .minimum_size = marker});
+  co_await raised->wait();
+}
+
+// Only the reply to a pending truncation can lower the size, and the file may outgrow the obsolete one before
+// that. A copy that takes its length from the cached size would end there. That reply waits for update_mutex,
+// and replaces the marker while its thread holds the inode lock, so no write sees the marker.
+Task<> KernelCache::replace_obsolete_size(NodeReference node, TimePoint deadline) {
+  if (!has_blocked_correction(*node)) co_return;
+  // A cancellation must not release update_mutex before the kernel has the marker.
+  const auto replaced = std::make_shared<Event>();
+  tasks_.spawn(set_event_after(set_truncation_marker(node), replaced));
+  co_await replaced->wait_until(deadline);
+}
+
+Task<> KernelCache::set_truncation_marker(NodeReference node) {
+  const Mutex::Permit lock = co_await node->update_mutex.acquire();
+  if (!has_blocked_correction(*node)) co_return;
+  environment_.count_event("obsolete_size_marker_count");
+  co_await set_marker(node, /*keeps_low_bits=*/true);
+}
+
+bool KernelCache::has_blocked_correction(const KernelNode& node) const {
+  return node.size.pending_truncation_size && node.reader_count > 0 && needs_lower_size(node);
+}
+
+// An error reply leaves the marker in place.
+void KernelCache::end_truncation(NodeReference node) {
+  if (std::exchange(node->size.pending_truncation_size, std::nullopt) && may_have_marker(*node) &&
+      needs_lower_size(*node))
+    tasks_.spawn(run_queued_correction(node));
+}
+
+// With iomap, a read-ahead that began under the marker fills its pages beyond the new `size` with zeros.
+void KernelCache::record_marker_removal(const KernelNode& node, uint64_t size) {
+  if (node.reader_count > 0)
+    pages_.record_unrequested_pages(node.attributes.inode, node.id, {size, kInfinity});
 }
 
 void KernelCache::resume_size(InodeId inode) {

@@ -661,6 +661,27 @@ struct DelayedKernel final : KernelSizes {
   std::map<uint64_t, Event> unblocked;
 };
 
+TEST_F(SizePublicationTest, EmptyReadWaitsForTheAnnouncementOfATruncation) {
+  const FileHandle file = watcher_.get_handle(inode_);
+  DelayedKernel kernel(simulator_, metanode_.get_process());
+  metanode_.get_handle(inode_);
+  metanode_.get_node().set_kernel_cache_listener(&kernel);
+  const auto truncation =
+      first_writer_.start([&](FileSystem& fs) { return fs.set_attributes(inode_, {.size = 0}); });
+  simulator_.run_for(100ms);
+  const auto data = watcher_.start([=](FileSystem& fs) { return fs.read(file, 0, kInitialSize); });
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(data->has_value());
+  kernel.unblocked[0].set();
+  EXPECT_EQ(get_total_size(wait_for_result(data).value()), 0);
+  EXPECT_OK(wait_for_result(truncation));
+  metanode_.get_node().set_kernel_cache_listener(nullptr);
+
+  const uint64_t report_count = get_count("size_report_count");
+  EXPECT_OK(watcher_.run([=](FileSystem& fs) { return fs.read(file, 0, kInitialSize); }));
+  EXPECT_EQ(get_count("size_report_count"), report_count);
+}
+
 TEST_F(SizePublicationTest, LaterAnnouncementOverlapsAnEarlierOneAndCoversIt) {
   DelayedKernel kernel(simulator_, watcher_.get_process());
   watcher_.get_handle(inode_);

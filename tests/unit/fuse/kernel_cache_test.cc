@@ -144,6 +144,67 @@ TEST_F(KernelCacheTest, LowersUnstableSizeInBackground) {
   EXPECT_EQ(cached_.size, 10);
 }
 
+// The kernel drops the agent's replies during a truncation. A copy may take its length from the cached size.
+class PendingTruncationTest : public KernelCacheTest {
+ protected:
+  static constexpr uint64_t kRequestedSize = 50;
+
+  PendingTruncationTest() {
+    cache_.begin_truncation(*node_, kRequestedSize);
+    dropped_reply_count_ = INT_MAX;
+  }
+  void reply_to_truncation(uint64_t generation, uint64_t size) {
+    fs::Attributes attributes = kFile;
+    attributes.generation = generation;
+    attributes.size = size;
+    Request request = make_request(FUSE_SETATTR);
+    request.arguments.resize(sizeof(fuse_setattr_in));
+    request.deadline = TimePoint::max();
+    cached_.size = simulator_.run(cache_.prepare_setattr_reply(request, attributes, false)).value().size;
+    cache_.end_truncation(node_);
+  }
+};
+
+TEST_F(PendingTruncationTest, RemoteTruncationLeavesNoObsoleteSizeAtWhichACopyEnds) {
+  ++node_->pending_change_count;
+  announce_size(1, 0);
+  EXPECT_EQ(cached_.size, make_size_marker(0));
+  announce_size(2, 200);
+  EXPECT_TRUE(is_size_marker(cached_.size));
+  reply_to_truncation(3, kRequestedSize);
+  --node_->pending_change_count;
+  EXPECT_EQ(cached_.size, kRequestedSize);
+  EXPECT_FALSE(cache_.may_have_marker(*node_));
+}
+
+TEST_F(PendingTruncationTest, RequestedSizeSetsMarkerOnlyIfARemoteTruncationHasIt) {
+  announce_size(1, kRequestedSize);
+  EXPECT_EQ(cached_.size, kFile.size);
+  simulator_.run(
+      cache_.correct_size_between_writes(kFile.inode, simulator_.get_environment().runtime.get_time() + 1s));
+  EXPECT_EQ(cached_.size, make_size_marker(kRequestedSize));
+}
+
+TEST_F(PendingTruncationTest, RemoteExtensionSetsNoMarker) {
+  announce_size(1, 200);
+  EXPECT_EQ(cached_.size, 200);
+}
+
+TEST_F(PendingTruncationTest, StatWaitsForTheTruncationAndAgentRemovesMarkerAfterItsFailure) {
+  announce_size(1, 10);
+  ASSERT_TRUE(is_size_marker(cached_.size));
+  Event answered;
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(set_event_after(cache_.prepare_stat_reply(node_, TimePoint::max()), &answered));
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(answered.is_set());
+  dropped_reply_count_ = 0;
+  cache_.end_truncation(node_);
+  simulator_.run_for(100ms);
+  EXPECT_TRUE(answered.is_set());
+  EXPECT_EQ(cached_.size, 10);
+}
+
 TEST_F(KernelCacheTest, FailsAtDeadlineAndRaisesSizeOnlyAfterEarlierReplyIsApplied) {
   const Request request = make_request(FUSE_LINK);
   cache_.begin_unconditional_reply(request, *node_, 100);
