@@ -62,6 +62,8 @@ def test_write_with_a_replaced_entry_is_refused_once(cluster, open_flags, flags,
     require_noappend_flag(cluster, open_flags)
     local, remote = cluster.get_paths("file")
     with open_descriptor(local, WRITE_FLAGS | open_flags) as descriptor:
+        # With the offset defect, a second request at the file position is refused as one with the offset -1.
+        os.lseek(descriptor, KIB, os.SEEK_SET)
         contents = extend_remotely(remote, has_hole)
         entry = make_write(descriptor, LOCAL_DATA, 0, flags)
         assert run_after_reuse_of_slot(entry) == -errno.EINTR
