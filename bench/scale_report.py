@@ -2,6 +2,7 @@
 """Summarizes `scale_out.py series`: the rate of each step, and its slowest machines with their waits."""
 
 import argparse
+import gc
 from pathlib import Path
 
 from scale.breakdown import print_breakdowns
@@ -19,6 +20,8 @@ def main() -> None:
     parser.add_argument("--breakdown", action="store_true",
                         help="print instead where the time of each phase went, as Markdown")
     arguments = parser.parse_args()
+    # The collector would traverse millions of calls again and again.
+    gc.disable()
     if not (steps := load_steps(arguments.directories)):
         parser.error(f"the directories contain no {FILE_NAME}")
     if arguments.breakdown:

@@ -35,8 +35,8 @@ def parse_metrics(text: str) -> Metrics:
 def scrape_daemons(machine: Machine, timeout_seconds: float) -> list[str]:
     """Returns the Prometheus page of each daemon that answers."""
     pages = []
-    daemon_count = sum(machine.host in hosts
-                       for hosts in (machine.node_hosts, machine.server_hosts, machine.manager_hosts))
+    roles = machine.node_hosts, machine.spare_hosts, machine.server_hosts, machine.manager_hosts
+    daemon_count = sum(machine.host in hosts for hosts in roles)
     for port in range(FIRST_METRICS_PORT, FIRST_METRICS_PORT + daemon_count):
         connection = http.client.HTTPConnection(machine.host, port, timeout_seconds)
         with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(connection):

@@ -160,14 +160,16 @@ class Series:
         start_time = self.wait_for_machines(BARRIER_TIMEOUT_SECONDS).unix_time
         record = Record(len(self.records), step, machine.binary, machine.host, start_time, phase)
         self.timeline_path.write_text("")
+        # The action of a manager's machine returns at once, so the sampler runs until the barrier.
         with Sampler(machine) as self.sampler:
             record.error = catch_error(lambda: action(record))
             record.seconds = round(time.time() - start_time, 2)
+            # A benchmark that succeeds ends at the same time on all machines.
+            has_ended_everywhere = bool(record.output) and not record.error
+            remaining_seconds = 0 if has_ended_everywhere else self.arguments.step_timeout - record.seconds
+            agreement = self.wait_for_machines(max(0, remaining_seconds) + BARRIER_TIMEOUT_SECONDS,
+                                               record.error)
         record.samples = self.sampler.samples
-        # A benchmark that succeeds ends at the same time on all machines.
-        has_ended_everywhere = bool(record.output) and not record.error
-        remaining_seconds = 0 if has_ended_everywhere else self.arguments.step_timeout - record.seconds
-        agreement = self.wait_for_machines(max(0, remaining_seconds) + BARRIER_TIMEOUT_SECONDS, record.error)
         record.counters = subtract_counters(read_counters(machine), initial_counters)
         self.store_record(record)
         self.print_line(" ".join(filter(None, [phase or step, summarize_output(record)])))
