@@ -289,9 +289,11 @@ void FaultInjector::overload_process() {
   const Duration cpu_time = simulator_.get_random_duration(0ms, pick<Duration>({5ms, 50ms, 500ms}));
   log(fmt::format("overload {} with up to {} us for each resumption", process.get_host(), cpu_time / 1us));
   process.set_cpu_time(cpu_time);
+  process.set_external_cpu_load({.utilization = 0.5, .stolen_fraction = 0.5});
   schedule_end(pick_duration(), [this, &process] {
     log("end of the overload of " + process.get_host());
     process.set_cpu_time(base_cpu_time_);
+    process.set_external_cpu_load({});
   });
 }
 

@@ -23,17 +23,25 @@ class RoleBalancer {
   // Returns null if this node is not the metanode.
   RolePolicy* find_policy(InodeId id) const;
   bool has_opened(InodeId id) const;
-  // As RequestWindow::only_watcher.
-  std::optional<Incarnation> find_only_watcher(InodeId id) const;
+  // Sets the fields of `window` that describe the inode at the end of the interval.
+  void complete_window(InodeId id, RequestWindow& window) const;
   Task<NodeLoad> measure_load(Duration duration) const;
   // Runs until an interval has no remote request.
   Task<> run_reviews();
-  Task<> move_roles(Windows windows);
+  // `users` are those that may get one of the roles.
+  Task<> move_roles(Windows windows, std::set<Incarnation> users);
   Task<> fetch_load(Incarnation user, Loads& loads) const;
+  // Sets window.spare_nodes, and adds their loads.
+  Task<> find_spare_nodes(InodeId id, RequestWindow& window, Loads& loads) const;
+  Task<> add_spare_node(Incarnation node, RequestWindow& window, Loads& loads) const;
   // Sets window.only_watcher unless the distance of `watcher` would make the appends slower.
   Task<> restore_watcher_if_near(RequestWindow& window, Incarnation watcher) const;
+  // Returns true if the round trip to `node` is at most about twice that to `user`.
+  Task<bool> is_near(Incarnation node, Incarnation user) const;
   Task<std::optional<Duration>> measure_round_trip(Incarnation node) const;
-  Task<> offer_role(InodeId id, Incarnation target, Duration delay);
+  // Offers the role to each of `targets` in turn, until one accepts it.
+  Task<> offer_role(InodeId id, std::vector<Incarnation> targets, Duration delay = {},
+                    bool is_widely_shared = false);
 
   Task<Result<proto::MeasureLoadReply>> report_load(const proto::MeasureLoadRequest& request,
                                                     rpc::CallContext& call);
@@ -47,6 +55,8 @@ class RoleBalancer {
   bool is_reviewing_ = false;
   // A node that has given a role away because of its load accepts none until this time.
   TimePoint refusal_end_ = TimePoint::min();
+  // Until this time, other metanodes may have a load of this node from before its last widely shared role.
+  TimePoint shared_role_refusal_end_ = TimePoint::min();
   TaskGroup tasks_;
   rpc::RpcService service_;
 };
