@@ -901,6 +901,63 @@ TEST_F(PendingExtensionTest, WriteFromASlowerClockChangesTheTimeAfterAFailover) 
   EXPECT_GT(get_attributes(first_writer_).modification_time, during.modification_time);
 }
 
+// Three writers need relays. The payload of first_writer_ waits for the disks, and a recall has found that.
+class PendingWriteTest : public StreamingWriterTest {
+ protected:
+  void SetUp() override {
+    simulator_.get_config().append_group_size = 2;
+    ASSERT_OK(second_writer_.run([&](FileSystem& fs) { return fs.open(inode_); }));
+    StreamingWriterTest::SetUp();
+    write_region(metanode_, 1);
+    partition_from_disks(first_writer_);
+    write_ = first_writer_.start([file = first_writer_.get_handle(inode_)](FileSystem& fs) {
+      return fs.write(file, 0, Buffer::allocate_zeroed(kWriteSize));
+    });
+    simulator_.run_for(10ms);
+    before_ = get_attributes(watcher_);
+  }
+  void TearDown() override {
+    finish_write();
+    StreamingWriterTest::TearDown();
+  }
+
+  void finish_write() {
+    network_.heal_all();
+    EXPECT_OK(wait_for_result(write_));
+  }
+
+  Attributes before_;
+  std::shared_ptr<std::optional<Status>> write_;
+};
+
+TEST_F(PendingWriteTest, StatSendsNoNoticeAndShowsTheWritesThatHaveReturned) {
+  write_region(second_writer_, 2);
+  const uint64_t notice_count = get_count("size_notice_count");
+  const Attributes during = get_attributes(watcher_);
+  EXPECT_EQ(get_count("size_notice_count"), notice_count);
+  EXPECT_EQ(get_count("stat_during_write_count"), 1);
+  EXPECT_EQ(during.size, 3 * kWriteSize);
+  EXPECT_GT(during.modification_time, before_.modification_time);
+  finish_write();
+  EXPECT_GT(get_attributes(watcher_).modification_time, during.modification_time);
+}
+
+TEST_F(PendingWriteTest, TimeStaysTheSameAfterTheWriteHasReturned) {
+  finish_write();
+  const WallTime time = get_attributes(watcher_).modification_time;
+  EXPECT_GT(time, before_.modification_time);
+  EXPECT_EQ(get_attributes(watcher_).modification_time, time);
+}
+
+TEST_F(PendingWriteTest, StatShowsTheTimeAndTheSizeOfASetattr) {
+  ASSERT_OK(metanode_.truncate_file(inode_, kInitialSize));
+  ASSERT_OK(
+      metanode_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.modification_time = 5}); }));
+  const Attributes attributes = get_attributes(watcher_);
+  EXPECT_EQ(attributes.size, kInitialSize);
+  EXPECT_EQ(attributes.modification_time, 5);
+}
+
 TEST_F(StreamingWriterTest, SizeQueryAndNewWatcherRecallNoTimeDelegation) {
   const uint64_t round_count = get_count("size_round_count");
   ASSERT_OK(second_writer_.run([&](FileSystem& fs) { return fs.open(inode_); }));
