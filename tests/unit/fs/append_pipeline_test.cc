@@ -115,6 +115,61 @@ TEST_F(AppendPipelineTest, RelaysNeedAHighRateBesidesALargeBatch) {
   EXPECT_GT(simulator_.get_counter_total("relayed_append_count"), 0);
 }
 
+TEST_F(AppendPipelineTest, SaturatedMetanodeUsesRelaysAlsoAfterTheyHaveRemovedItsLoad) {
+  simulator_.get_config().append_relay_threshold = 6;
+  max_pause_ = 200ms;
+  start_appenders();
+  const auto measure_relayed_fraction = [&](double utilization) {
+    for (TestNode& node : nodes_) node.get_process().set_external_cpu_load({.utilization = utilization});
+    simulator_.run_for(2500ms);
+    const uint64_t relayed_count = simulator_.get_counter_total("relayed_append_count");
+    append_count_ = 0;
+    simulator_.run_for(1s);
+    return static_cast<double>(simulator_.get_counter_total("relayed_append_count") - relayed_count) /
+           static_cast<double>(append_count_);
+  };
+  EXPECT_EQ(measure_relayed_fraction(0), 0);
+  EXPECT_GT(measure_relayed_fraction(0.8), 0.9);
+  EXPECT_GT(measure_relayed_fraction(0), 0.9);
+  max_pause_ = 800ms;
+  simulator_.run_for(1s);
+  EXPECT_EQ(measure_relayed_fraction(0), 0);
+}
+
+// All nodes form one group, whose first node is metanode_.
+TEST_F(AppendPipelineTest, OverloadedRelayIsReplacedByTheMostIdleSenderWithoutStolenTime) {
+  simulator_.get_config().append_relay_threshold = 1;
+  EXPECT_OK(first_node_.run([&](FileSystem& fs) { return fs.set_attributes(log_, {.mode = 0644}); }));
+  first_node_.get_handle(log_, OpenMode::kUnreadable);
+  start_appenders();
+  const auto list_relays = [&] {
+    const auto count_batches = [](TestNode& node) {
+      return node.get_process().get_metrics().get_histogram("append_forwarding_latency").get_count();
+    };
+    simulator_.run_for(2500ms);
+    std::vector<uint64_t> counts;
+    for (TestNode& node : nodes_) counts.push_back(count_batches(node));
+    simulator_.run_for(200ms);
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (count_batches(nodes_[index]) > counts[index]) indexes.push_back(index);
+    }
+    return indexes;
+  };
+  const CpuLoad stolen_load{.core_count = 16, .utilization = 0.3, .stolen_fraction = 0.3};
+  nodes_[5].get_process().set_external_cpu_load(stolen_load);
+  nodes_[6].get_process().set_external_cpu_load({.core_count = 4});
+  nodes_[7].get_process().set_external_cpu_load({.core_count = 2});
+  EXPECT_THAT(list_relays(), testing::ElementsAre(0));
+  nodes_[0].get_process().set_external_cpu_load(stolen_load);
+  EXPECT_THAT(list_relays(), testing::ElementsAre(6));
+  nodes_[6].get_process().set_external_cpu_load({.core_count = 4, .utilization = 1});
+  EXPECT_THAT(list_relays(), testing::ElementsAre(7));
+  nodes_[7].get_process().set_external_cpu_load({.core_count = 2, .utilization = 0.5});
+  EXPECT_THAT(list_relays(), testing::ElementsAre(7));
+  EXPECT_EQ(simulator_.get_counter_total("append_relay_move_count"), 2);
+}
+
 TEST_F(AppendPipelineTest, OneMonitorAddsNoRoundTrip) {
   start_appenders();
   start_monitor(first_node_, false);
