@@ -199,6 +199,18 @@ TEST_F(AppendPipelineTest, RoleMovesToTheMonitorIfEveryNodeIsSaturated) {
   EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 1);
 }
 
+TEST_F(AppendPipelineTest, RoleGoesToTheMonitorAndStaysThereAlthoughTheAppendersAreLessBusy) {
+  max_pause_ = 200ms;
+  start_appenders();
+  for (TestNode& node : nodes_) node.get_process().set_external_cpu_load({.utilization = 0.1});
+  metanode_.get_process().set_external_cpu_load({.utilization = 0.5});
+  first_node_.get_process().set_external_cpu_load({.utilization = 0.7});
+  start_monitor(first_node_, false);
+  simulator_.run_for(kRoleHoldDuration + 20s);
+  EXPECT_LT(measure_round_trips(), 2.2);
+  EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 1);
+}
+
 TEST_F(AppendPipelineTest, RoleDoesNotMoveToADistantMonitor) {
   start_appenders();
   start_monitor(first_node_, false);
