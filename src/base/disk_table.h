@@ -94,12 +94,17 @@ struct DiskTable {
   bool operator==(const DiskTable&) const = default;
 };
 
+// Of the foreground requests to a data area, in bytes per second.
+struct TransferRates {
+  uint64_t write_rate = 0;
+  uint64_t read_rate = 0;
+};
+
 // What a block server has measured since its previous lease renewal.
 struct ServerLoad {
   // Of its machine, from 0 to 1.
   double cpu_utilization = 0;
-  // Of its clients' writes to the data area, in bytes per second.
-  uint64_t write_rate = 0;
+  TransferRates rates;
 };
 
 // The newest committed DiskTable that one process has seen, the disks that are out of service, and their

@@ -49,7 +49,9 @@ Task<Status> renew_disk_lease(Environment environment, rpc::RpcServer& server, r
     request.set_write_counter(block_server.get_write_counter());
     request.set_has_pending_writes(block_server.has_pending_writes());
     request.set_cpu_percent(static_cast<uint32_t>(100 * environment.runtime.get_cpu_load().utilization));
-    request.set_write_rate(block_server.measure_write_rate());
+    const TransferRates rates = block_server.measure_transfer_rates();
+    request.set_write_rate(rates.write_rate);
+    request.set_read_rate(rates.read_rate);
     request.set_fence_epoch(applied_epoch);
     *request.mutable_stamp_id() = block::encode_stamp_id(block_server.get_stamp().get_id());
     // The catch-up rejects a disk of another cluster.

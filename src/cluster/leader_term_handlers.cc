@@ -117,8 +117,8 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
     committer_.end_commits(ViewCommitter::Outcome::kLeaseLost);
     co_return make_not_leader_error();
   }
-  environment_.disk_directory.set_load(disk,
-                                       {std::min(request.cpu_percent() / 100.0, 1.0), request.write_rate()});
+  environment_.disk_directory.set_load(
+      disk, {std::min(request.cpu_percent() / 100.0, 1.0), {request.write_rate(), request.read_rate()}});
   stamps_.record_acknowledgement(disk, stamp_id.epoch);
   const DiskReport report{request.boot_id(), Duration(request.latency()), request.write_counter()};
   reply.set_lease_duration(leases_.renew_disk(disk, report, request.fence_epoch()).count());

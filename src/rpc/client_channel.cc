@@ -84,6 +84,7 @@ bool ClientChannel::handle_frame(Frame frame) {
   }
   const auto call = calls_.find(prefix->call_id);
   if (call == calls_.end()) return true;
+  last_reply_time_ = client_.environment_.runtime.get_time();
   if (prefix->error_code != 0) call->status = make_error(prefix->error_code, get_body(frame.header));
   call->frame = std::move(frame);
   call->finished.notify_all();

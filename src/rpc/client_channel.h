@@ -29,6 +29,7 @@ class ClientChannel {
   // Connects, and returns once the channel is closed.
   static Task<> run(std::unique_ptr<ClientChannel> channel);
   void start_call(PendingCall& call);
+  TimePoint get_last_reply_time() const { return last_reply_time_; }
 
  private:
   Task<Status> connect();
@@ -51,6 +52,7 @@ class ClientChannel {
   // Notified when a call starts or the channel closes.
   Condition activity_;
   uint64_t call_count_ = 0;
+  TimePoint last_reply_time_ = TimePoint::min();
   boost::intrusive::set<PendingCall, boost::intrusive::key_of_value<PendingCall::GetId>,
                         boost::intrusive::constant_time_size<false>>
       calls_;

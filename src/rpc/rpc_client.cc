@@ -29,6 +29,11 @@ Status RpcClient::get_handshake_error(const Address& address) const {
   return entry == handshake_errors_.end() ? Status() : entry->second;
 }
 
+TimePoint RpcClient::get_last_reply_time(const Address& address, Lane lane) const {
+  const auto entry = channels_.find({address, lane});
+  return entry == channels_.end() ? TimePoint::min() : entry->second->get_last_reply_time();
+}
+
 Task<Result<std::string>> RpcClient::exchange_frames(Address address, std::string header,
                                                      CallOptions options) {
   if (tasks_.is_cancelled()) co_return make_error(ClusterError::kUnreachable, "the client has shut down");

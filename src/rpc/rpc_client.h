@@ -75,6 +75,8 @@ class RpcClient {
   Status get_handshake_error(const Address& address) const;
   // True if the last connection to `address` that has opened or closed was closed for peer_timeout.
   bool has_keepalive_timeout(const Address& address) const { return silent_peers_.contains(address); }
+  // Returns TimePoint::min() if no call has had a reply on the current connection to `address` on `lane`.
+  TimePoint get_last_reply_time(const Address& address, Lane lane) const;
 
  private:
   friend class ClientChannel;

@@ -6,10 +6,9 @@ namespace gyrefs::space {
 // the limit, and the rebalancer ignores what is within it. The limit is relative to the free space, so all
 // disks become full together.
 struct ImbalanceLimit {
-  static constexpr double kMaxDeviation = 0.5;
-
+  // Each disk counts with its mean weight, so the space that slow disks have left does not raise this.
   double mean_free_fraction = 0;
-  // A fraction of mean_free_fraction, up to kMaxDeviation.
+  // A fraction of mean_free_fraction.
   double max_deviation = 0;
 
   // Returns the part of `free_fraction` - mean_free_fraction that `weight` justifies.

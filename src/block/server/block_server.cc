@@ -202,7 +202,9 @@ Duration BlockServer::get_disk_latency() const { return components_->disk.get_la
 
 bool BlockServer::has_pending_writes() const { return components_->access.has_foreground_writes(); }
 
-uint64_t BlockServer::measure_write_rate() { return components_->data_service->measure_write_rate(); }
+TransferRates BlockServer::measure_transfer_rates() {
+  return components_->data_service->measure_transfer_rates();
+}
 
 uint64_t BlockServer::get_write_counter() const { return components_->store.get_log().get_write_counter(); }
 

@@ -48,8 +48,8 @@ class BlockServer {
   Duration get_disk_latency() const;
   // True while writes to the data area are in progress.
   bool has_pending_writes() const;
-  // Returns the bytes per second that clients have written to the data area since the last measurement.
-  uint64_t measure_write_rate();
+  // Returns the rates since the last measurement.
+  TransferRates measure_transfer_rates();
   // The disk has every write that it acknowledged before the AdvanceWriteCounterRequest for this value.
   uint64_t get_write_counter() const;
 

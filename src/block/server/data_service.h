@@ -16,9 +16,8 @@ class DataService {
   DataService(const Environment& environment, rpc::RpcServer& server, MonitoredDisk& disk,
               const DiskLayout& layout, MetadataStore& store, AccessControl& access, ShardTable& shards);
 
-  // Returns the bytes per second of the foreground writes between the last two measurements, which are at
-  // least kMinLoadInterval apart.
-  uint64_t measure_write_rate();
+  // Returns the rates between the last two measurements, which are at least kMinLoadInterval apart.
+  TransferRates measure_transfer_rates();
 
  private:
   // Bounds the device queue in front of a commit of the disk log.
@@ -59,9 +58,10 @@ class DataService {
   Batcher<> syncs_;
   // The writes in progress that bypass the sector log, including those that wait for their sync.
   size_t direct_write_count_ = 0;
-  uint64_t write_rate_ = 0;
+  TransferRates rates_;
   TimePoint measurement_time_ = environment_.runtime.get_time();
   uint64_t unmeasured_write_bytes_ = 0;
+  uint64_t unmeasured_read_bytes_ = 0;
   uint64_t& served_write_bytes_ = environment_.metrics.get_counter("served_write_bytes");
   uint64_t& served_read_bytes_ = environment_.metrics.get_counter("served_read_bytes");
   Histogram& write_latency_ = environment_.metrics.get_histogram("served_write_latency");

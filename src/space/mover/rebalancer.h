@@ -5,7 +5,7 @@
 namespace gyrefs::space {
 
 // Moves shards from the fuller disks to those that are much emptier, such as added ones. It leaves the
-// differences that placement by load intends, and pauses during repairs and bursts of writes.
+// differences that placement by load intends, and pauses during repairs and bursts of traffic.
 class Rebalancer {
  public:
   Rebalancer(const MoverContext& context, const RebuildScheduler& rebuilds);
@@ -44,7 +44,7 @@ class Rebalancer {
   Task<bool> unload_disks(std::vector<DiskId> sources);
   Task<> unload_disk(DiskId disk);
   bool has_waiting_call() const { return context_.get_time() < recovery_end_time_; }
-  bool should_yield_to_writers();
+  bool should_yield_to_clients();
   ClusterUsage measure_usage() const;
   // Returns the disks to which a move of `sector_count` sectors from `source` improves the balance.
   static DiskMask select_targets(const ClusterUsage& usage, DiskId source, uint64_t sector_count);
@@ -57,8 +57,9 @@ class Rebalancer {
   std::set<DiskId> sources_;
   std::set<RegionId> moving_regions_;
   bool has_progressed_ = false;
-  // The last check without heavy writes.
-  TimePoint write_burst_start_ = context_.get_time();
+  // The last check outside of a burst, and the earliest end of the current one.
+  TimePoint burst_start_time_ = context_.get_time();
+  TimePoint burst_end_time_ = TimePoint::min();
   TimePoint recovery_end_time_ = TimePoint::min();
   Condition recovery_started_;
   uint64_t finished_pass_count_ = 0;

@@ -10,7 +10,7 @@ constexpr Duration kWeightUpdateInterval = 100ms;
 // A writer reports its progress this often, so a longer interval between updates was not all writes.
 constexpr Duration kMaxWriteDuration = 1s;
 // In bytes per second, for the mean disk.
-constexpr uint64_t kHeavyWriteRate = 1 * kMiB;
+constexpr uint64_t kHeavyRate = 1 * kMiB;
 constexpr Duration kLatencyHalfLife = 1s;
 // Fewer writes, or a smaller excess of their mean latency, are noise.
 constexpr double kMinLatencySampleCount = 8;
@@ -59,7 +59,7 @@ LoadMonitor::LoadMonitor(const Environment& environment, const cluster::ClusterV
       mean_weights_(decode_weights(table.get_mean_weights())),
       controller_(mean_weights_) {}
 
-void LoadMonitor::record_latencies(const proto::SpaceWriteLatencies& latencies) {
+Task<> LoadMonitor::record_latencies(const proto::SpaceWriteLatencies& latencies) {
   latencies_.resize(view_.disks.size());
   total_latencies_.resize(view_.disks.size());
   for (const proto::SpaceWriteLatencies::Sums& report : latencies.disks()) {
@@ -67,6 +67,7 @@ void LoadMonitor::record_latencies(const proto::SpaceWriteLatencies& latencies) 
     latencies_[report.disk()].add_report(report);
     total_latencies_[report.disk()].add_report(report);
   }
+  co_await environment_.runtime.sleep_for(kWeightUpdateInterval);
   update_weights();
 }
 
@@ -75,22 +76,34 @@ void LoadMonitor::update_weights() {
   if (elapsed < kWeightUpdateInterval) return;
   update_time_ += elapsed;
   update_mean_weights();
+  normal_weight_ends_.resize(view_.disks.size());
+  for (DiskId disk = 0; disk < view_.disks.size(); ++disk) {
+    if (has_normal_weight(disk)) normal_weight_ends_[disk] = table_.get_next_region();
+  }
   latencies_.resize(view_.disks.size());
   const double decay = std::exp2(-std::chrono::duration<double>(elapsed) / kLatencyHalfLife);
   for (LatencySums& sums : latencies_)
     sums = {sums.write_count * decay, sums.latency * decay, sums.median_latency * decay};
-  controller_.update_weights(measure_loads(), has_heavy_writes() ? std::min(elapsed, kMaxWriteDuration) : 0s);
+  const bool has_heavy_writes = compute_mean_rates().write_rate > kHeavyRate;
+  controller_.update_weights(measure_loads(), has_heavy_writes ? std::min(elapsed, kMaxWriteDuration) : 0s);
 }
 
-bool LoadMonitor::has_heavy_writes() const {
-  uint64_t write_rate = 0;
+bool LoadMonitor::has_heavy_traffic() const {
+  const TransferRates rates = compute_mean_rates();
+  return rates.write_rate + rates.read_rate > kHeavyRate;
+}
+
+TransferRates LoadMonitor::compute_mean_rates() const {
+  TransferRates sums;
   uint64_t disk_count = 0;
   for (DiskId disk = 0; disk < view_.disks.size(); ++disk) {
     if (!view_.disks[disk].is_up()) continue;
-    write_rate += environment_.disk_directory.get_load(disk).write_rate;
+    const TransferRates rates = environment_.disk_directory.get_load(disk).rates;
+    sums.write_rate += rates.write_rate;
+    sums.read_rate += rates.read_rate;
     ++disk_count;
   }
-  return write_rate > disk_count * kHeavyWriteRate;
+  return disk_count == 0 ? sums : TransferRates{sums.write_rate / disk_count, sums.read_rate / disk_count};
 }
 
 void LoadMonitor::collect_gauges(DiskId disk, const std::map<std::string, std::string>& labels,

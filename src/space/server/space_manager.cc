@@ -27,7 +27,7 @@ struct SpaceManager::Components {
         page_quotas(environment, membership, ledger),
         allocator(environment, membership, *table),
         mover(environment, membership, server, topology, *table, ledger, placement, allocator, disk_watcher),
-        usage(environment, membership, server, *table, ledger, loads),
+        usage(environment, membership, server, *table, ledger, loads, placement),
         reservations(environment, membership, server, topology, *table, ledger, placement, loads, allocator,
                      mover),
         releases(environment, membership, server, *table, usage),

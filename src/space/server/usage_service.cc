@@ -3,16 +3,24 @@
 #include "runtime/combinators.h"
 
 namespace gyrefs::space {
+namespace {
+
+// The replacement of a wide region costs the leader 19 allocation calls, which ShardAllocator does not pace.
+constexpr Duration kRetirementInterval = 20ms;
+constexpr Duration kMaxRetirementBurst = 1s;
+
+}  // namespace
 
 UsageService::UsageService(const Environment& environment, cluster::Membership& membership,
                            rpc::RpcServer& server, RegionTable& table, const SpaceLedger& ledger,
-                           LoadMonitor& loads)
+                           LoadMonitor& loads, const RegionPlacement& placement)
     : runtime_(environment.runtime),
       membership_(membership),
       view_(membership.get_view()),
       table_(table),
       ledger_(ledger),
       loads_(loads),
+      placement_(placement),
       owner_queries_(environment, [this] { return query_owners(); }),
       service_(environment, server) {
   service_.add_method(this, &UsageService::handle_progress);
@@ -43,11 +51,19 @@ void UsageService::record_release(const Region& region) {
   }
 }
 
-Task<Result<proto::SpaceEmptyReply>> UsageService::handle_progress(const proto::SpaceProgressRequest& request,
-                                                                   rpc::CallContext& context) {
+Task<Result<proto::SpaceProgressReply>> UsageService::handle_progress(
+    const proto::SpaceProgressRequest& request, rpc::CallContext& context) {
   record_progress(request, context.caller);
-  loads_.record_latencies(request.latencies());
-  co_return proto::SpaceEmptyReply();
+  co_await loads_.record_latencies(request.latencies());
+  proto::SpaceProgressReply reply;
+  for (const RegionHandle& region : table_.get_regions_of(context.caller)) {
+    const TimePoint now = runtime_.get_time();
+    if (paced_retirement_time_ > now || !placement_.has_newly_overloaded_disk(region->layout)) continue;
+    paced_retirement_time_ =
+        std::max(paced_retirement_time_, now - kMaxRetirementBurst) + kRetirementInterval;
+    reply.add_overloaded_regions(region->layout.id);
+  }
+  co_return reply;
 }
 
 Task<Result<proto::SpaceUsageReply>> UsageService::handle_usage(const proto::SpaceUsageRequest& request,

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "runtime/batcher.h"
-#include "space/server/load_monitor.h"
-#include "space/server/space_ledger.h"
+#include "space/region_placement.h"
 
 namespace gyrefs::space {
 
@@ -10,7 +9,8 @@ namespace gyrefs::space {
 class UsageService {
  public:
   UsageService(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,
-               RegionTable& table, const SpaceLedger& ledger, LoadMonitor& loads);
+               RegionTable& table, const SpaceLedger& ledger, LoadMonitor& loads,
+               const RegionPlacement& placement);
 
   // With `includes_preallocations`, the space that is promised to them counts as free.
   proto::SpaceUsageReply compute_usage(bool includes_preallocations = false) const;
@@ -20,8 +20,8 @@ class UsageService {
   void record_ended_preallocation(uint64_t byte_count) { ended_preallocation_bytes_ += byte_count; }
 
  private:
-  Task<Result<proto::SpaceEmptyReply>> handle_progress(const proto::SpaceProgressRequest& request,
-                                                       rpc::CallContext& context);
+  Task<Result<proto::SpaceProgressReply>> handle_progress(const proto::SpaceProgressRequest& request,
+                                                          rpc::CallContext& context);
   Task<Result<proto::SpaceUsageReply>> handle_usage(const proto::SpaceUsageRequest& request,
                                                     rpc::CallContext& context);
   void record_progress(const proto::SpaceProgressRequest& progress, Incarnation owner);
@@ -36,8 +36,11 @@ class UsageService {
   RegionTable& table_;
   const SpaceLedger& ledger_;
   LoadMonitor& loads_;
+  const RegionPlacement& placement_;
   // The rows of each open region that its owner last reported as allocated.
   std::map<RegionId, uint64_t> used_row_counts_;
+  // No region is retired for an overloaded disk before this.
+  TimePoint paced_retirement_time_ = TimePoint::min();
   uint64_t ended_preallocation_bytes_ = 0;
   // Its value at the start of the last finished query_owners.
   std::optional<uint64_t> queried_preallocation_bytes_;

@@ -11,7 +11,7 @@ namespace gyrefs::space {
 // their relative shares of new shards. See journal/placement-by-load.md.
 class WeightController {
  public:
-  static constexpr double kMinWeight = 0.05;
+  static constexpr double kMinWeight = 1.0 / 64;
   static constexpr double kMaxWeight = 3;
   // A lower utilization delays no write, so all such loads count as equal.
   static constexpr double kMinRelevantLoad = 0.3;

@@ -196,6 +196,59 @@ TEST_F(LoadPlacementTest, ConnectsToTheDisksOfTheNextRegionBeforeItsFirstWrite) 
   EXPECT_GT(metrics.get_counter("rpc_connection_attempts"), connection_count);
 }
 
+TEST_F(LoadPlacementTest, KeepsThePeersOfEachOfManyWriters) {
+  constexpr size_t kManyDiskCount = 64;
+  constexpr size_t kManyNodeCount = 48;
+  SpaceClusterOptions options = make_grouped_options(kManyDiskCount, kManyDiskCount);
+  options.max_data_shards = 8;
+  options.node_count = kManyNodeCount;
+  cluster = std::make_unique<SpaceCluster>(options);
+  for (size_t round = 0; round < 6; ++round) {
+    for (size_t node = 0; node < kManyNodeCount; ++node) {
+      cluster->get_process(node).run(cluster->get_store(node).release_regions());
+      writes.push_back(cluster->write(node, 512 * kKiB));
+    }
+  }
+  const RegionTableContents table = cluster->load_table();
+  std::vector<std::set<DiskId>> peers(kManyNodeCount);
+  for (size_t index = 0; index < writes.size(); ++index) {
+    for (const Shard& shard : table.regions.at(writes[index].extents.front().region).layout.shards)
+      peers[index % kManyNodeCount].insert(shard.disk);
+  }
+  size_t peer_count = 0;
+  for (const std::set<DiskId>& disks : peers) peer_count += disks.size();
+  // Six independent stripes of 8 + 3 would use 43 disks.
+  EXPECT_LT(peer_count / kManyNodeCount, 26);
+}
+
+TEST_F(LoadPlacementTest, RetiresOpenRegionsOnlyOnceWhenTheirMachinesBecomeBusy) {
+  SpaceClusterOptions options = make_grouped_options(24, 24);
+  options.disk_size = 256 * kMiB;
+  start_cluster(options);
+  const auto write_for_three_seconds = [&] {
+    for (size_t count = 0; count < 6; ++count) {
+      writes.push_back(cluster->write(0, 1 * kMiB));
+      cluster->get_simulator().run_for(500ms);
+    }
+    return cluster->get_count("probe_space_overloaded_region_retired");
+  };
+  EXPECT_EQ(write_for_three_seconds(), 0);
+  set_cpu_loads(1, 0.3);
+  const uint64_t retired_count = write_for_three_seconds();
+  EXPECT_GT(retired_count, 0);
+  EXPECT_GT(writes.back().extents.front().region, writes[5].extents.front().region);
+  EXPECT_EQ(write_for_three_seconds(), retired_count);
+  cluster->expect_consistent(writes);
+}
+
+TEST_F(LoadPlacementTest, AvoidsBusyMachinesOfALargeClusterUntilTheOthersAreNearlyFull) {
+  start_cluster({.disk_count = 60, .disk_size = 8 * kMiB});
+  write_size = 64 * kSectorPayloadSize;
+  set_cpu_loads(1, 0.3);
+  fill_to_percent(60);
+  EXPECT_LT(get_relative_use_of_busy_disks(), 0.2);
+}
+
 // The parameter is the CPU utilization of all machines.
 class SaturatedDiskTest : public LoadPlacementTest, public testing::WithParamInterface<double> {};
 
@@ -253,7 +306,7 @@ INSTANTIATE_TEST_SUITE_P(Shapes, LoadCapacityTest,
                          testing::Values(std::array<size_t, 3>{24, 24, 19}, std::array<size_t, 3>{40, 40, 19},
                                          std::array<size_t, 3>{40, 10, 16}));
 
-TEST_F(LoadPlacementTest, RebalancesToAnEmptyDiskOnlyAfterHeavyWrites) {
+TEST_F(LoadPlacementTest, RebalancesToAnEmptyDiskOnlyAfterHeavyTraffic) {
   constexpr DiskId kEmptyDisk = kDiskCount - 1;
   start_cluster();
   cluster->get_fixture().get_block_server(kEmptyDisk).crash();
@@ -264,6 +317,12 @@ TEST_F(LoadPlacementTest, RebalancesToAnEmptyDiskOnlyAfterHeavyWrites) {
   for (const TimePoint end = cluster->get_simulator().get_time() + 45s;
        cluster->get_simulator().get_time() < end;) {
     cluster->free(0, {write_rows()});
+  }
+  // The tail of the writes, and a read-back.
+  cluster->get_simulator().run_for(12s);
+  for (size_t index = 0; index < 1200; ++index) {
+    cluster->get_simulator().run_for(20ms);
+    cluster->expect_readable(0, {writes[index % writes.size()]});
   }
   EXPECT_EQ(count_moves(), 0);
   cluster->release_all_regions();
