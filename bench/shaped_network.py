@@ -53,6 +53,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--round-trip", type=float, default=0, help="ms")
     parser.add_argument("--switch-buffer", type=int, default=4096, help="KiB for each switch port")
     parser.add_argument("--switch-priority", action="store_true", help="the switch prefers control traffic")
+    parser.add_argument("--host-fifo", action="store_true", help="the hosts do not prefer control traffic")
     parser.add_argument("--slow-link-count", type=int, default=0, help="machines with a third of --link-rate")
     parser.add_argument("--distant-count", type=int, default=0, help="machines with --distant-delay")
     parser.add_argument("--distant-delay", type=float, default=20, help="ms more for each round trip")
@@ -86,7 +87,8 @@ def parse_options() -> argparse.Namespace:
 
 def make_machines(options: argparse.Namespace) -> list[SimulatedMachine]:
     machines = [SimulatedMachine(f"{HOST_PREFIX}{index}", options.round_trip / 2,
-                                 options.link_rate if index < options.machine_count else None)
+                                 options.link_rate if index < options.machine_count else None,
+                                 has_priority=not options.host_fifo)
                 for index in range(options.machine_count + MANAGER_COUNT)]
     # The first machine runs the coordinator, and stays as it is.
     candidates = random.Random(1).sample(machines[1:options.machine_count], options.machine_count - 1)

@@ -28,15 +28,18 @@ class SimulatedMachine:
     # MB/s in each direction.
     link_rate: float | None = None
     cpu_core_count: float | None = None
+    # Without it the host sends its packets in their order, like a tunnel in user space.
+    has_priority: bool = True
 
 
-def make_shaping_commands(host: str, link_rate: float, switch_buffer_kib: int,
+def make_shaping_commands(machine: SimulatedMachine, link_rate: float, switch_buffer_kib: int,
                           has_switch_priority: bool) -> list[str]:
-    """Caps the link by tbf with pfifo_fast on the host, and by FIFOs on its switch port."""
+    """Caps the link by tbf on the host, and by FIFOs on its switch port."""
+    host, host_queue = machine.host, "pfifo_fast" if machine.has_priority else "pfifo"
     rate = f"{link_rate * 8}mbit burst {BURST_BYTES}"
     ceiling = f"ceil {link_rate * 8}mbit cburst {BURST_BYTES} quantum {MTU}"
     commands = [f"tc -n {host} qdisc add dev eth0 root handle 1: tbf rate {rate} limit {BURST_BYTES}",
-                f"tc -n {host} qdisc add dev eth0 parent 1:1 pfifo_fast",
+                f"tc -n {host} qdisc add dev eth0 parent 1:1 {host_queue}",
                 f"tc qdisc add dev {host} root handle 1: htb default 3",
                 f"tc class add dev {host} parent 1: classid 1:1 htb rate {rate} {ceiling}"]
     for band in 2, 3:
@@ -75,7 +78,8 @@ def create_network(machines: list[SimulatedMachine], switch_buffer_kib: int,
                    f"ip -n {host} address add {addresses[host]}/16 dev eth0",
                    f"ip -n {host} link set eth0 up", f"ip -n {host} link set lo up"]
         if machine.link_rate:
-            script += make_shaping_commands(host, machine.link_rate, switch_buffer_kib, has_switch_priority)
+            script += make_shaping_commands(machine, machine.link_rate, switch_buffer_kib,
+                                            has_switch_priority)
         if machine.delay_ms:
             script += make_delay_commands(host)
     subprocess.run(["sh", "-e"], input="\n".join(script), text=True, check=True)
