@@ -97,6 +97,9 @@ struct Config {
   // The data that a mount copies from the threads that wait to extend a file, to store it ahead of their
   // requests. 0 turns that off.
   uint64_t write_prefetch_size = 256 * kMiB;
+  // The data of the writes to buffered files that have returned, and are not durable yet. 0 makes every write
+  // of this node durable.
+  uint64_t write_buffer_size = 16 * kMiB;
   // A write of at most this size goes into the recovery log, and not into an extent of its own.
   uint64_t logged_payload_limit = 16 * kKiB;
   // A block server makes a shard write of at most this size durable in its disk log, and writes it to the

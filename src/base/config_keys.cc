@@ -61,6 +61,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"metrics_port"},
     {"fuse_request_size"},
     {"write_prefetch_size"},
+    {"write_buffer_size"},
     {"atomic_write_size"},
     {"logged_payload_limit"},
     {"logged_shard_limit"},

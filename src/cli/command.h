@@ -24,6 +24,7 @@ void add_inspect_command(CLI::App& parent);
 void add_node_command(CLI::App& parent);
 void add_scrub_command(CLI::App& parent);
 void add_usage_command(CLI::App& parent);
+void add_policy_command(CLI::App& parent);
 void add_quota_command(CLI::App& parent);
 void add_project_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);

@@ -36,6 +36,7 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_integer("metrics_port", config.metrics_port, {0, 65535});
   reader.read_size("fuse_request_size", config.fuse_request_size, {128 * kKiB, 128 * kMiB});
   reader.read_size("write_prefetch_size", config.write_prefetch_size, {0, kTiB});
+  reader.read_size("write_buffer_size", config.write_buffer_size, {0, kGiB});
   // Files of earlier releases have this key. It has no effect, because every write is atomic.
   uint64_t atomic_write_size = 16 * kMiB;
   reader.read_size("atomic_write_size", atomic_write_size, {128 * kKiB, 16 * kMiB});

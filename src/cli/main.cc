@@ -38,6 +38,7 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::cli::add_node_command(app);
   gyrefs::cli::add_scrub_command(app);
   gyrefs::cli::add_usage_command(app);
+  gyrefs::cli::add_policy_command(app);
   gyrefs::cli::add_quota_command(app);
   gyrefs::cli::add_project_command(app);
   gyrefs::cli::add_bench_command(app);

@@ -108,7 +108,7 @@ Status check_attribute_changes(const Credentials& caller, const Attributes& inod
   if (changes.user_id && (caller.user_id != inode.user_id || *changes.user_id != inode.user_id))
     RETURN_IF_ERROR(require_capability(caller, inode, CAP_CHOWN, EPERM));
   if (changes.group_id) RETURN_IF_ERROR(check_group_change(caller, inode, *changes.group_id));
-  if (changes.mode) RETURN_IF_ERROR(check_ownership(caller, inode));
+  if (changes.mode || changes.is_buffered) RETURN_IF_ERROR(check_ownership(caller, inode));
   return check_time_change(caller, inode, changes);
 }
 
@@ -216,7 +216,8 @@ Status check_mode_for_write(CheckedMode checked_mode, uint32_t mode) {
 
 Result<Permissions> authorize_attribute_changes(const Credentials& caller, const Attributes& inode,
                                                 const AttributeChanges& changes) {
-  if (!is_approved(caller, inode)) RETURN_IF_ERROR(check_attribute_changes(caller, inode, changes));
+  // The kernel does not check a change of the write mode.
+  if (!is_approved(caller, inode) || changes.is_buffered) RETURN_IF_ERROR(check_attribute_changes(caller, inode, changes));
   ASSIGN_OR_RETURN(const uint32_t mode, compute_changed_mode(caller, inode, changes));
   return Permissions{mode, changes.user_id.value_or(inode.user_id),
                      changes.group_id.value_or(inode.group_id)};

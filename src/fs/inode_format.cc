@@ -106,7 +106,8 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .generation = record.generation(),
           .permission_version = record.permission_version(),
           .parent = record.parent(),
-          .project = record.project()};
+          .project = record.project(),
+          .is_buffered = record.is_buffered()};
 }
 
 void set_permissions(proto::Inode& record, Permissions permissions) {

@@ -14,6 +14,13 @@ namespace gyrefs::fs {
 // A contiguous run of at most this size stays in the block map, where its extent would save too little.
 constexpr uint64_t kInlineDataLimit = 64;
 
+// Upper bound of the bytes of a log record or block map entry for one extent.
+constexpr uint64_t kMaxMappingSize = 64;
+// The same for all extents of a payload, which is split where it reaches the end of a region.
+constexpr uint64_t estimate_extent_mapping_size(uint64_t payload_size) {
+  return (2 + payload_size / kMiB) * kMaxMappingSize;
+}
+
 // The most ranges in a GetAllocationReply.
 constexpr size_t kMaxUnallocatedRangeCount = 32;
 

@@ -24,6 +24,8 @@ struct NodeContext : Environment {
   MetadataAdmission& metadata_admission;
   QuotaClient& quotas;
   HolderCalls& holders;
+  // Counts the bytes of Config::write_buffer_size.
+  Semaphore& write_buffer_memory;
 
   // Fails once the deadline of Node::run has passed. A change needs ChangeAdmission before it takes effect.
   Task<Status> check_deadline() const {

@@ -8,6 +8,12 @@ namespace gyrefs::fs {
 SessionState NodeInstance::get_session_state() const {
   SessionState state{.handles = files_.list_handles(), .locks = locks_.list_held_locks()};
   for (const InodeReference& inode : inodes_.get_all()) {
+    // fsync would otherwise succeed for the bytes that the replay marks as lost.
+    const BufferedWrites& buffered = inode->dirty.buffered;
+    if ((buffered.is_in_doubt() || buffered.has_lost_writes) && GYREFS_GUARD(lapsed_intent)) {
+      context_.logger.warn("inode {}: buffered writes may be lost, so its descriptors fail", inode->id);
+      std::erase_if(state.handles.files, [&](const auto& entry) { return entry.second.first == inode->id; });
+    }
     for (const FileUse use : {FileUse::kWrite, FileUse::kExecute}) {
       const std::weak_ptr<void>& claim = inode->get_claim_state(use).claim;
       if (!claim.expired()) state.claims.push_back({inode->id, use, claim});

@@ -2,6 +2,7 @@
 
 #include "fs/client/metanode_client.h"
 #include "fs/inode_format.h"
+#include "fs/inode_salvage.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fs {
@@ -13,7 +14,24 @@ struct InodeRecords {
   std::map<uint64_t, proto::WriteRecord> write_by_sequence;
   // Of appends and compactions.
   std::vector<proto::WriteRecord> allocations;
+  // The last record that has an intent, unless that is empty.
+  std::optional<proto::WriteRecord> intent_record;
 };
+
+// Returns the write that marks the ranges of an intent as lost. It follows every record of the log, because a
+// logged write may have been overwritten in memory.
+proto::WriteRecord make_loss_record(const proto::WriteRecord& intent_record, uint64_t sequence,
+                                    ClockReading clock) {
+  proto::WriteRecord record;
+  record.set_sequence(sequence);
+  FileTime::parse(intent_record).get_successor().advance_to(clock).serialize(record);
+  for (const proto::FileMapping& message : intent_record.intent().ranges()) {
+    const Range range = Mapping::parse(message).range;
+    if (GYREFS_GUARD(intent_replay)) make_lost_mapping(range).serialize(*record.add_mappings());
+    if (GYREFS_GUARD(intent_size)) record.set_minimum_size(std::max(record.minimum_size(), range.end));
+  }
+  return record;
+}
 
 Task<> replay_inode(const NodeContext& context, InodeCache& inodes, Semaphore& slots, Incarnation writer,
                     InodeId id, InodeRecords logged) {
@@ -45,7 +63,9 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
     if (!parsed.ok()) continue;
     proto::WriteRecord& record = *parsed;
     collect_extents(record, logged_extents);
-    auto& [writes, allocations] = records_by_inode[record.inode()];
+    auto& [writes, allocations, intent_record] = records_by_inode[record.inode()];
+    if (record.has_intent()) intent_record = record.intent().ranges().empty() ? std::nullopt : std::optional(record);
+    if (record.kind() == proto::WriteRecord::INTENT) continue;
     const uint64_t sequence = record.sequence();
     if (record.kind() == proto::WriteRecord::COALESCED) {
       context.count_event("probe_replayed_coalesced_record");
@@ -64,6 +84,12 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
   if (log.status.ok() || !GYREFS_GUARD(lost_log_extents)) snapshot = std::move(log.snapshot);
   steps.push_back(context.extents.release_regions_of(writer, std::move(snapshot), std::move(logged_extents)));
   for (auto& [id, records] : records_by_inode) {
+    if (records.intent_record) {
+      context.count_event("lost_intent_count");
+      context.logger.warn("inode {}: buffered writes of incarnation {} are lost", id, writer);
+      const uint64_t sequence = log.base_position + log.records.size() + 1;
+      records.write_by_sequence[sequence] = make_loss_record(*records.intent_record, sequence, ClockReading::read(context));
+    }
     steps.push_back(replay_inode(context, inodes, slots, writer, id, std::move(records)));
   }
   co_await run_all(context.runtime, std::move(steps));

@@ -34,6 +34,7 @@ class Scenario {
       workloads_.push_back(make_temporary_file_workload(fills_disks_));
     if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload("locked", 6, 1ms));
     if (options_.has_quotas) workloads_.push_back(make_quota_workload());
+    if (options_.has_buffered_files) workloads_.push_back(make_buffered_workload(simulator_, options_.has_quotas));
     if (options_.has_idle_lock_holders) workloads_.push_back(make_lock_workload("idle-locks", 32, 50ms));
     for (int count = 0; options_.fills_metadata && count < 2; ++count)
       workloads_.push_back(make_metadata_workload(fmt::format("metadata-{}", count)));
@@ -86,6 +87,7 @@ class Scenario {
       // If most nodes are dead, their locks stay held for the sum of both timeouts.
       config.operation_timeout = std::min<Duration>(config.operation_timeout, 20s);
     }
+    if (options_.has_buffered_files) config.write_buffer_size = pick({16 * kKiB, 256 * kKiB, 16 * kMiB});
     fills_disks_ = simulator_.get_random_bool(0.03);
     options_.fills_metadata |= options_.seed % 16 == 0;
     uint64_t disk_size = fills_disks_ || options_.fills_metadata ? 32 * kMiB : 128 * kMiB;
@@ -244,6 +246,11 @@ class Scenario {
                          {}});
     }
     if (phase_ == Phase::kSetUp && &process == nodes_.front()) {
+      if (options_.has_buffered_files && !options_.has_faults) {
+        const auto attributes = co_await clients.front().call(
+            [](fs::FileSystem& fs) { return fs.set_attributes(kRootInode, {.is_buffered = true}); });
+        if (!attributes.ok()) violations_.push_back(attributes.status().ToString());
+      }
       for (const auto& workload : workloads_) co_await workload->set_up(clients.front());
       phase_ = Phase::kLoad;
       phase_changed_.notify_all();

@@ -6,6 +6,13 @@
 
 namespace gyrefs::fs {
 
+void merge_dirty_state(proto::DirtyState& summary, const proto::DirtyState& other) {
+  summary.set_end(std::max(summary.end(), other.end()));
+  std::max(FileTime::parse(summary), FileTime::parse(other)).serialize(summary);
+  summary.set_byte_count(summary.byte_count() + other.byte_count());
+  summary.set_touched_block_count(summary.touched_block_count() + other.touched_block_count());
+}
+
 void DirtyWrites::push_back(proto::WriteRecord record) {
   writes_.push_back({std::move(record), {}});
   update_summary(writes_.size() - 1);
@@ -17,6 +24,7 @@ void DirtyWrites::pop_front(size_t count) {
 }
 
 bool DirtyWrites::overlaps(Range range) const {
+  if (buffered.in_doubt.overlaps(range)) return true;
   return std::ranges::any_of(writes_, [&](const Write& write) {
     return std::ranges::any_of(write.record.mappings(), [&](const proto::FileMapping& mapping) {
       return range.overlaps({mapping.offset(), mapping.offset() + mapping.length()});
@@ -30,6 +38,7 @@ proto::DirtyState DirtyWrites::summarize(storage::LogPosition durable_position) 
   });
   proto::DirtyState state = last == writes_.rend() ? proto::DirtyState() : last->summary;
   if (!writes_.empty()) FileTime::parse(writes_.back().summary).serialize(state);
+  for (const auto& batch : buffered.batches) merge_dirty_state(state, batch->summary);
   return state;
 }
 

@@ -2,6 +2,7 @@
 
 #include "fs/client/inode_cache.h"
 #include "fs/client/run_packer.h"
+#include "fs/client/write_buffer.h"
 #include "fs/client/write_log.h"
 
 namespace gyrefs::fs {
@@ -11,7 +12,8 @@ class Flusher {
  public:
   Flusher(const NodeContext& context, InodeCache& inodes, WriteLog& log, RunPacker& packer);
 
-  // Returns once the metanode has durably committed the writes that were logged before the call (I5).
+  // Returns once the metanode has durably committed the writes that were logged or buffered before the call
+  // (I5). The buffered ones then count as synced.
   Task<> flush(InodeReference inode);
   Task<> flush_all();
   // Flushes within Config::flush_interval, or at once if the log is filling. A stream of writes to a shared
@@ -22,14 +24,15 @@ class Flusher {
 
   // Waits until the dirty writes of `inode` are durable in the log.
   Task<> wait_until_logged(const CachedInode& inode) {
-    return log_.wait_until_durable(
-        inode.dirty.is_empty() ? 0 : inode.dirty.get_writes().back().record.sequence());
+    return log_.wait_until_durable(inode.dirty.get_last_position());
   }
+  WriteBuffer& get_buffer() { return buffer_; }
   proto::DirtyState get_dirty_state(const CachedInode& inode) const {
     return inode.dirty.summarize(log_.get_durable_position());
   }
 
  private:
+  Task<> flush_records(InodeReference inode);
   Task<> run_flush_timer();
   Task<> wait_until_flush_is_due(const CachedInode& inode);
   Task<> run_scheduled_flush(InodeReference inode);
@@ -40,6 +43,7 @@ class Flusher {
   InodeCache& inodes_;
   WriteLog& log_;
   RunPacker& packer_;
+  WriteBuffer buffer_{context_, log_, packer_, std::bind_front(&Flusher::schedule_flush, this)};
   bool has_flush_timer_ = false;
   Condition flush_due_;
   TaskGroup tasks_;

@@ -1,5 +1,6 @@
 #include "fs/client/run_packer.h"
 
+#include "fs/client/metanode_client.h"
 #include "space/region_layout.h"
 
 namespace gyrefs::fs {
@@ -43,6 +44,14 @@ Task<std::vector<Mapping>> RunPacker::pack_runs(std::vector<Mapping> runs, Preal
   }
   if (!status.ok()) context_.count_event("probe_flush_without_space");
   co_return std::move(request->packed);
+}
+
+Task<std::vector<Mapping>> RunPacker::pack_file_runs(InodeReference inode, std::vector<Mapping> runs) {
+  std::erase_if(runs, [](const Mapping& run) { return run.data.size() <= kInlineDataLimit; });
+  if (runs.empty()) co_return runs;
+  const Range span{runs.front().range.begin, runs.back().range.end};
+  const auto check = [&] { return fetch_preallocated_ranges(context_, inode, span); };
+  co_return co_await pack_runs(std::move(runs), std::ref(check));
 }
 
 Task<Status> RunPacker::write_batch(space::SpaceClass space_class, const Batcher<Request>::Batch& batch) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/range_set.h"
+#include "fs/client/cached_inode.h"
 #include "fs/mapping.h"
 #include "fs/node_context.h"
 #include "runtime/batcher.h"
@@ -26,6 +27,8 @@ class RunPacker {
   // everything if the disks have no space at once (I11).
   Task<std::vector<Mapping>> pack_runs(std::vector<Mapping> runs, PreallocationQuery query,
                                        bool allows_padding = false);
+  // Like pack_runs, for those of the ascending `runs` of `inode` that exceed kInlineDataLimit.
+  Task<std::vector<Mapping>> pack_file_runs(InodeReference inode, std::vector<Mapping> runs);
 
  private:
   struct Request {

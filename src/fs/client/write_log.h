@@ -31,7 +31,7 @@ class WriteLog {
   Task<> append(const proto::WriteRecord& record);
   // Keeps `reservation` until the record at get_next_position() is retired. The caller appends it next.
   void attach_reservation(block::MetadataReservation reservation) {
-    reservations_.emplace(get_next_position(), std::move(reservation));
+    reservations_[get_next_position()].merge(std::move(reservation));
   }
   // The metanode has acknowledged the record at `position`.
   void retire(storage::LogPosition position);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,11 @@ std::string format_statistics(const Metrics& metrics);
 // Returns the answer to the query `attribute` from the daemon that serves `path`. Blocks, and must not be
 // called by that daemon. A failure has the errno value of getxattr(2).
 Result<std::string> query_mount(const std::string& path, std::string_view attribute);
+
+// Has the value of an element of kWriteModeNames. The owner of a directory can set it.
+constexpr std::string_view kWriteModeAttribute = "system.gyrefs.write_mode";
+// By fs::Attributes::is_buffered.
+constexpr std::array<std::string_view, 2> kWriteModeNames{"durable", "buffered"};
 
 // The prefix of the query of `gyrefs inspect`. A decimal file offset follows.
 constexpr std::string_view kInspectionAttributePrefix = "system.gyrefs.inspection.";

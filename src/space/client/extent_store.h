@@ -38,6 +38,9 @@ class ExtentStore {
                                           PreallocationCheck check = {},
                                           TimePoint call_deadline = TimePoint::max(),
                                           bool is_speculative = false);
+  // Like a speculative write, but sets `allocated` once it has its space. It then fails only if a disk fails,
+  // and no space is left for the repetition.
+  Task<Result<std::vector<Extent>>> write_behind(Buffer data, Event& allocated);
   // Succeeds if this node has, or can reserve, `size` unwritten bytes. Sends no message in the common case.
   Task<Status> ensure_space(uint64_t size, PreallocationCheck check = {}, bool is_speculative = false);
   // Durably keeps `size` bytes free for writes whose PreallocationCheck covers them, until the result is
