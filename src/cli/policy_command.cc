@@ -30,7 +30,8 @@ Status print_policy(const PolicyOptions& options) {
 }
 
 Status set_policy(const PolicyOptions& options) {
-  const std::pair<std::string, std::string> setting = absl::StrSplit(options.setting, absl::MaxSplits('=', 1));
+  const std::pair<std::string, std::string> setting =
+      absl::StrSplit(options.setting, absl::MaxSplits('=', 1));
   const auto& [key, mode] = setting;
   if (key != kWriteModeKey || std::ranges::count(kWriteModeNames, mode) == 0) {
     return make_error(EINVAL, fmt::format(R"("{0}" is neither {1}={2} nor {1}={3})", options.setting,
@@ -38,7 +39,8 @@ Status set_policy(const PolicyOptions& options) {
   }
   // This reports a path that is absent, or on another file system.
   RETURN_IF_ERROR(query_mount(options.path, kWriteModeAttribute));
-  if (setxattr(options.path.c_str(), std::string(kWriteModeAttribute).c_str(), mode.data(), mode.size(), 0) == 0)
+  if (setxattr(options.path.c_str(), std::string(kWriteModeAttribute).c_str(), mode.data(), mode.size(), 0) ==
+      0)
     return options.prints_json ? print_policy(options) : Status();
   switch (const int error = errno) {
     case ENOTDIR:

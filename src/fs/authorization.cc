@@ -217,7 +217,8 @@ Status check_mode_for_write(CheckedMode checked_mode, uint32_t mode) {
 Result<Permissions> authorize_attribute_changes(const Credentials& caller, const Attributes& inode,
                                                 const AttributeChanges& changes) {
   // The kernel does not check a change of the write mode.
-  if (!is_approved(caller, inode) || changes.is_buffered) RETURN_IF_ERROR(check_attribute_changes(caller, inode, changes));
+  if (!is_approved(caller, inode) || changes.is_buffered)
+    RETURN_IF_ERROR(check_attribute_changes(caller, inode, changes));
   ASSIGN_OR_RETURN(const uint32_t mode, compute_changed_mode(caller, inode, changes));
   return Permissions{mode, changes.user_id.value_or(inode.user_id),
                      changes.group_id.value_or(inode.group_id)};

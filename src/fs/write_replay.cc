@@ -64,7 +64,8 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
     proto::WriteRecord& record = *parsed;
     collect_extents(record, logged_extents);
     auto& [writes, allocations, intent_record] = records_by_inode[record.inode()];
-    if (record.has_intent()) intent_record = record.intent().ranges().empty() ? std::nullopt : std::optional(record);
+    if (record.has_intent())
+      intent_record = record.intent().ranges().empty() ? std::nullopt : std::optional(record);
     if (record.kind() == proto::WriteRecord::INTENT) continue;
     const uint64_t sequence = record.sequence();
     if (record.kind() == proto::WriteRecord::COALESCED) {
@@ -88,7 +89,8 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
       context.count_event("lost_intent_count");
       context.logger.warn("inode {}: buffered writes of incarnation {} are lost", id, writer);
       const uint64_t sequence = log.base_position + log.records.size() + 1;
-      records.write_by_sequence[sequence] = make_loss_record(*records.intent_record, sequence, ClockReading::read(context));
+      records.write_by_sequence[sequence] =
+          make_loss_record(*records.intent_record, sequence, ClockReading::read(context));
     }
     steps.push_back(replay_inode(context, inodes, slots, writer, id, std::move(records)));
   }

@@ -24,7 +24,7 @@ struct BufferedFile {
   std::map<uint64_t, std::vector<std::shared_ptr<Write>>> writes_by_cell;
   // The offset of these is unknown, because the call is in progress or has failed.
   std::set<uint32_t> unplaced_values;
-  std::set<uint64_t> synced_cells;
+  RangeSet synced_cells;
   std::set<Incarnation> writers;
   // In cells. A call that has returned has shown it.
   uint64_t minimum_size = 0;
@@ -35,11 +35,13 @@ struct BufferedFile {
 // synced. No operation makes a hole, so a synced cell stays synced.
 class BufferedWorkload final : public Workload {
  public:
-  BufferedWorkload(Simulator& simulator, bool has_quota)
-      : cell_size_(uint64_t{16} << 2 * simulator.get_random_below(6)), has_quota_(has_quota) {}
+  BufferedWorkload(Simulator& simulator, std::string name, bool has_quota)
+      : name_(std::move(name)),
+        cell_size_(uint64_t{16} << 2 * simulator.get_random_below(6)),
+        has_quota_(has_quota) {}
 
   Task<> set_up(Client& client) override {
-    directory_ = co_await create_in_root(client, "buffered", S_IFDIR);
+    directory_ = co_await create_in_root(client, name_, S_IFDIR);
     const Status status = co_await client.call([&](fs::FileSystem& fs) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await fs.set_attributes(directory_, {.is_buffered = true}));
       if (!has_quota_) co_return Status();
@@ -51,23 +53,28 @@ class BufferedWorkload final : public Workload {
   }
 
   Task<> run_operation(Client& client) override {
-    if (files_.empty() || (files_.back().write_count > kWriteCountPerFile && files_.size() < kMaxFileCount)) {
+    // Another node's access retires an intent, so each client mostly uses a file of its own.
+    BufferedFile*& own_file = own_files_[client.name];
+    if (own_file == nullptr ||
+        (own_file->write_count > kWriteCountPerFile && files_.size() < kMaxFileCount)) {
       const std::string name = std::to_string(++last_name_);
       const auto created = co_await client.call(
           [&](fs::FileSystem& fs) { return fs.create(directory_, name, {.mode = S_IFREG}); });
-      if (created.ok()) files_.push_back({.inode = created->inode});
-      co_return;
+      if (!created.ok()) co_return;
+      own_file = &files_.emplace_back(BufferedFile{.inode = created->inode});
     }
-    BufferedFile& file = files_[files_.size() - 1 - client.get_random_below(std::min<size_t>(files_.size(), 3))];
+    const size_t age = client.get_random_below(std::min<size_t>(files_.size(), 5));
+    BufferedFile& file = client.get_random_below(4) == 0 ? files_[files_.size() - 1 - age] : *own_file;
     fs::FileHandle& handle = client.files[file.inode];
     if (!co_await client.ensure_open(file.inode, handle)) co_return;
     const bool appends = client.get_random_below(4) == 0;
     for (uint64_t count = 1 + client.get_random_below(12); count > 0; --count) {
       const uint64_t choice = client.get_random_below(24);
-      const Status status = co_await (choice == 0   ? flush_file(client, file, handle)
-                                      : choice == 1 ? check_size(client, file)
-                                      : choice < 5  ? read_cells(client, file, handle, pick_range(client, file))
-                                                    : write_cells(client, file, handle, appends));
+      const Status status =
+          co_await (choice == 0   ? flush_file(client, file, handle)
+                    : choice == 1 ? check_size(client, file)
+                    : choice < 5  ? read_cells(client, file, handle, pick_range(client, file))
+                                  : write_cells(client, file, handle, appends));
       if (status.ok()) continue;
       if (!std::set{EIO, ENOSPC, EDQUOT}.contains(get_error_number(status)))
         client.report_violation("buffered file: " + status.ToString());
@@ -79,7 +86,8 @@ class BufferedWorkload final : public Workload {
   Task<> read_final_state(Client& client) override {
     for (BufferedFile& file : files_) {
       fs::FileHandle handle;
-      if (!co_await client.ensure_open(file.inode, handle)) co_return client.report_violation("cannot open a file");
+      if (!co_await client.ensure_open(file.inode, handle))
+        co_return client.report_violation("cannot open a file");
       (co_await check_size(client, file)).IgnoreError();
       for (const auto& [index, writes] : file.writes_by_cell)
         (co_await read_cells(client, file, handle, {index, index + 1})).IgnoreError();
@@ -95,7 +103,7 @@ class BufferedWorkload final : public Workload {
 
  private:
   static constexpr uint64_t kWriteCountPerFile = 60;
-  static constexpr size_t kMaxFileCount = 12;
+  static constexpr size_t kMaxFileCount = 20;
   static constexpr uint64_t kQuotaCellCount = 1500;
 
   // Most ranges are at the end of the file.
@@ -149,17 +157,19 @@ class BufferedWorkload final : public Workload {
     co_return *offset;
   }
 
-  // An fsync covers the writes of the other nodes too. A successful flush proves that no lapse has lost a write
-  // through the handle, but this checks only the writes of incarnations that still exist.
+  // An fsync covers the writes of the other nodes too, unless their incarnation has ended.
   Task<Status> flush_file(Client& client, BufferedFile& file, fs::FileHandle handle) {
-    const fs::FlushCause cause = client.get_random_below(2) == 0 ? fs::FlushCause::kFsync : fs::FlushCause::kClose;
+    const fs::FlushCause cause =
+        client.get_random_below(2) == 0 ? fs::FlushCause::kFsync : fs::FlushCause::kClose;
     const uint64_t start_moment = ++moment_;
     CO_RETURN_IF_ERROR(co_await client.call([&](fs::FileSystem& fs) { return fs.flush(handle, cause); }));
     for (const auto& [index, writes] : file.writes_by_cell) {
       for (const auto& write : writes) {
-        const bool is_covered = cause == fs::FlushCause::kFsync || write->incarnation == client.node.get_incarnation();
-        if (is_covered && write->end_moment < start_moment && !ended_incarnations_.contains(write->incarnation))
-          file.synced_cells.insert(index);
+        const bool is_covered =
+            cause == fs::FlushCause::kFsync || write->incarnation == client.node.get_incarnation();
+        if (is_covered && write->end_moment < start_moment &&
+            !ended_incarnations_.contains(write->incarnation))
+          file.synced_cells.insert({index, index + 1});
       }
     }
     co_return Status();
@@ -167,8 +177,9 @@ class BufferedWorkload final : public Workload {
 
   Task<Status> check_size(Client& client, BufferedFile& file) const {
     const uint64_t old_size = file.minimum_size;
-    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                        co_await client.call([&](fs::FileSystem& fs) { return fs.get_attributes(file.inode); }));
+    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, co_await client.call([&](fs::FileSystem& fs) {
+      return fs.get_attributes(file.inode);
+    }));
     if (attributes.size < old_size * cell_size_)
       client.report_violation(fmt::format("the size is {} after {} cells", attributes.size, old_size));
     file.minimum_size = std::max(file.minimum_size, attributes.size / cell_size_);
@@ -176,7 +187,8 @@ class BufferedWorkload final : public Workload {
   }
 
   // The result is nullopt for a lost range.
-  static Task<Result<std::optional<BufferList>>> read_data(fs::FileSystem& fs, fs::FileHandle handle, Range bytes) {
+  static Task<Result<std::optional<BufferList>>> read_data(fs::FileSystem& fs, fs::FileHandle handle,
+                                                           Range bytes) {
     Result<BufferList> data = co_await fs.read(handle, bytes.begin, bytes.get_length());
     if (has_error(data, EIO) && data.status().message() == "the file range is lost") co_return std::nullopt;
     co_return data;
@@ -185,14 +197,13 @@ class BufferedWorkload final : public Workload {
   Task<Status> read_cells(Client& client, BufferedFile& file, fs::FileHandle handle, Range range) {
     const uint64_t start_moment = ++moment_;
     const uint64_t old_size = file.minimum_size;
-    const bool is_synced = std::distance(file.synced_cells.lower_bound(range.begin),
-                                         file.synced_cells.lower_bound(range.end)) == range.get_length();
+    const bool is_synced = file.synced_cells.contains(range);
     CO_ASSIGN_OR_RETURN(const std::optional<BufferList> data, co_await client.call([&](fs::FileSystem& fs) {
       return read_data(fs, handle, {range.begin * cell_size_, range.end * cell_size_});
     }));
     const auto report = [&](const std::string& problem) {
-      client.report_violation(
-          fmt::format("inode {}: the read of cells [{}, {}) {}", file.inode, range.begin, range.end, problem));
+      client.report_violation(fmt::format("inode {}: the read of cells [{}, {}) {}", file.inode, range.begin,
+                                          range.end, problem));
     };
     if (!data) {
       const auto has_ended = [&](Incarnation writer) { return ended_incarnations_.contains(writer); };
@@ -213,7 +224,8 @@ class BufferedWorkload final : public Workload {
   }
 
   // A value is outdated once a write that has started after the end of its own write has returned.
-  static bool is_possible_value(const BufferedFile& file, uint64_t index, uint32_t value, uint64_t read_moment) {
+  static bool is_possible_value(const BufferedFile& file, uint64_t index, uint32_t value,
+                                uint64_t read_moment) {
     if (file.unplaced_values.contains(value)) return true;
     const auto entry = file.writes_by_cell.find(index);
     if (entry == file.writes_by_cell.end()) return value == 0;
@@ -226,12 +238,14 @@ class BufferedWorkload final : public Workload {
     });
   }
 
+  std::string name_;
   // A power of two, because recovery raises the size by multiples of 64 KiB.
   uint64_t cell_size_;
   bool has_quota_;
   InodeId directory_ = 0;
   uint32_t last_name_ = 0;
   std::deque<BufferedFile> files_;
+  std::map<std::string, BufferedFile*> own_files_;
   std::set<Incarnation> ended_incarnations_;
   uint32_t next_value_ = 1;
   uint64_t moment_ = 0;
@@ -239,8 +253,8 @@ class BufferedWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_buffered_workload(Simulator& simulator, bool has_quota) {
-  return std::make_unique<BufferedWorkload>(simulator, has_quota);
+std::unique_ptr<Workload> make_buffered_workload(Simulator& simulator, std::string name, bool has_quota) {
+  return std::make_unique<BufferedWorkload>(simulator, std::move(name), has_quota);
 }
 
 }  // namespace gyrefs

@@ -34,7 +34,9 @@ class Scenario {
       workloads_.push_back(make_temporary_file_workload(fills_disks_));
     if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload("locked", 6, 1ms));
     if (options_.has_quotas) workloads_.push_back(make_quota_workload());
-    if (options_.has_buffered_files) workloads_.push_back(make_buffered_workload(simulator_, options_.has_quotas));
+    for (int count = 0; options_.has_buffered_files && count < 2; ++count)
+      workloads_.push_back(
+          make_buffered_workload(simulator_, fmt::format("buffered-{}", count), options_.has_quotas));
     if (options_.has_idle_lock_holders) workloads_.push_back(make_lock_workload("idle-locks", 32, 50ms));
     for (int count = 0; options_.fills_metadata && count < 2; ++count)
       workloads_.push_back(make_metadata_workload(fmt::format("metadata-{}", count)));

@@ -131,8 +131,9 @@ std::unique_ptr<Workload> make_namespace_workload();
 std::unique_ptr<Workload> make_temporary_file_workload(bool fills_disks);
 // Small writes with gaps and large extended attributes, which fill a small metadata area.
 std::unique_ptr<Workload> make_metadata_workload(std::string name);
-// Runs of writes and appends to buffered files, with reads and fsync calls. With `has_quota`, they reach a limit.
-std::unique_ptr<Workload> make_buffered_workload(Simulator& simulator, bool has_quota);
+// Runs of writes and appends to buffered files, with reads and fsync calls. With `has_quota`, they reach a
+// limit.
+std::unique_ptr<Workload> make_buffered_workload(Simulator& simulator, std::string name, bool has_quota);
 // Creations, writes and removals at the hard limits of a user and a project.
 std::unique_ptr<Workload> make_quota_workload();
 // Byte-range locks, checked for mutual exclusion, also across their reclaim after an expulsion. Each starts

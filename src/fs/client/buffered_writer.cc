@@ -1,5 +1,7 @@
 #include "fs/client/buffered_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "fs/client/file_reader.h"
 
 namespace gyrefs::fs {
@@ -11,9 +13,23 @@ constexpr Duration kMaxWriteInterval = 100ms;
 
 }  // namespace
 
-Task<Result<std::optional<uint64_t>>> BufferedWriter::try_to_write(InodeReference inode,
-                                                                   std::optional<uint64_t> offset,
-                                                                   Buffer data, CheckedMode checked_mode) {
+Task<Result<uint64_t>> BufferedWriter::write(InodeReference inode, std::optional<uint64_t> offset,
+                                             Buffer data, CheckedMode checked_mode) {
+  const absl::Cleanup record_end = [&] {
+    inode->dirty.buffered.last_write_time = context_.runtime.get_time();
+  };
+  CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> begin,
+                      co_await try_to_buffer(inode, offset, data, checked_mode));
+  if (begin) co_return *begin;
+  if (!offset) co_return co_await durable_writer_.append(inode, std::move(data), checked_mode);
+  CO_RETURN_IF_ERROR(
+      co_await durable_writer_.write(inode, *offset, std::move(data), WriteMode::kOverwrite, checked_mode));
+  co_return *offset;
+}
+
+Task<Result<std::optional<uint64_t>>> BufferedWriter::try_to_buffer(InodeReference inode,
+                                                                    std::optional<uint64_t> offset,
+                                                                    Buffer data, CheckedMode checked_mode) {
   BufferedWrites& state = inode->dirty.buffered;
   const uint64_t size = data.size();
   if (size == 0 || size > context_.config.write_buffer_size || offset > kMaxFileSize - size)
@@ -37,8 +53,10 @@ Task<Result<std::optional<uint64_t>>> BufferedWriter::try_to_write(InodeReferenc
 
   const uint64_t begin = covered->range.begin;
   // If a lapse loses the write, the repetition of the call finds no handle.
-  if (ChangeOutcome* const outcome = co_await GetChangeOutcome(); outcome != nullptr && GYREFS_GUARD(buffered_outcome)) {
-    outcome->begin_change(ChangeOutcome::State::kApplied, context_.membership.get_incarnation(), inode->id, 0);
+  if (ChangeOutcome* const outcome = co_await GetChangeOutcome();
+      outcome != nullptr && GYREFS_GUARD(buffered_outcome)) {
+    outcome->begin_change(ChangeOutcome::State::kApplied, context_.membership.get_incarnation(), inode->id,
+                          0);
     outcome->result = begin;
   }
   const FileTime time = inode->publication.allocate_time(ClockReading::read(context_));
@@ -55,7 +73,9 @@ Task<Status> BufferedWriter::synchronize(InodeReference inode, FlushCause cause)
   // Each other writer synchronizes before it gives up its write token.
   if (cause == FlushCause::kFsync && GYREFS_GUARD(remote_fsync))
     co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData), token::TokenMode::kRead);
-  co_return state.has_lost_writes && GYREFS_GUARD(buffer_failure_report) ? make_error(EIO, "a buffered write has been lost") : Status();
+  co_return state.has_lost_writes&& GYREFS_GUARD(buffer_failure_report)
+      ? make_error(EIO, "a buffered write has been lost")
+      : Status();
 }
 
 bool BufferedWriter::count_recent_write(BufferedWrites& state) const {
@@ -64,9 +84,8 @@ bool BufferedWriter::count_recent_write(BufferedWrites& state) const {
   return ++state.recent_write_count > kDurableWriteCount;
 }
 
-Task<std::optional<BufferedWriter::CoveredRange>> BufferedWriter::pin_and_cover(InodeReference inode,
-                                                                                std::optional<uint64_t> offset,
-                                                                                uint64_t size) {
+Task<std::optional<BufferedWriter::CoveredRange>> BufferedWriter::pin_and_cover(
+    InodeReference inode, std::optional<uint64_t> offset, uint64_t size) {
   co_await log_.wait_for_space();
   const token::TokenKey key = inode->get_key(token::TokenKind::kData);
   Range range{offset.value_or(0), offset.value_or(0) + size};

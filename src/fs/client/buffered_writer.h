@@ -1,27 +1,26 @@
 #pragma once
 
-#include "fs/client/change_admission.h"
-#include "fs/client/write_buffer.h"
+#include "fs/client/file_writer.h"
 
 namespace gyrefs::fs {
 
-// Executes the writes to a file with the write mode "buffered" that can return from memory. See
+// Executes the writes to a file with the write mode "buffered". Most of them return from memory. See
 // docs/internals/buffered-writes.md.
 class BufferedWriter {
  public:
   BufferedWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, WriteBuffer& buffer,
-                 SizePublisher& publisher, ChangeAdmission& admission)
+                 SizePublisher& publisher, ChangeAdmission& admission, FileWriter& durable_writer)
       : context_(context),
         inodes_(inodes),
         log_(log),
         buffer_(buffer),
         publisher_(publisher),
-        admission_(admission) {}
+        admission_(admission),
+        durable_writer_(durable_writer) {}
 
-  // Without `offset`, it is an append. Returns the offset of the data, or nullopt without any effect if the
-  // write has to be durable.
-  Task<Result<std::optional<uint64_t>>> try_to_write(InodeReference inode, std::optional<uint64_t> offset,
-                                                     Buffer data, CheckedMode checked_mode);
+  // Without `offset`, it is an append. Returns the offset of the data.
+  Task<Result<uint64_t>> write(InodeReference inode, std::optional<uint64_t> offset, Buffer data,
+                               CheckedMode checked_mode);
   // See FileSystem::flush. Fails with EIO if a write of this node has been lost since the file was opened.
   Task<Status> synchronize(InodeReference inode, FlushCause cause);
 
@@ -31,6 +30,9 @@ class BufferedWriter {
     token::TokenPin pin;
   };
 
+  // Like write, but returns nullopt without any effect if the write has to be durable.
+  Task<Result<std::optional<uint64_t>>> try_to_buffer(InodeReference inode, std::optional<uint64_t> offset,
+                                                      Buffer data, CheckedMode checked_mode);
   // Counts a write. Returns false while an intent would cost more commits than it saves.
   bool count_recent_write(BufferedWrites& state) const;
   // Returns the range of the write, which is writable, or nullopt.
@@ -47,6 +49,7 @@ class BufferedWriter {
   WriteBuffer& buffer_;
   SizePublisher& publisher_;
   ChangeAdmission& admission_;
+  FileWriter& durable_writer_;
 };
 
 }  // namespace gyrefs::fs

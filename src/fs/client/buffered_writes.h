@@ -53,7 +53,7 @@ struct BufferedWrites {
 
   // The next intent ends this far beyond its write, times a constant.
   uint64_t intent_distance_factor = 1;
-  // The writes since the last synchronization or pause, and the time of the last one.
+  // The writes since the last synchronization or pause, and the last time at which one started or ended.
   uint64_t recent_write_count = 0;
   TimePoint last_write_time = TimePoint::min();
   // A batch could not be stored. Cleared by the last close.

@@ -101,7 +101,8 @@ Task<std::shared_ptr<BufferedBatch>> WriteBuffer::reserve_batch(InodeId inode, B
   const uint64_t memory_size = data.size() + kWriteOverhead;
   std::optional<Semaphore::Permit> permit = context_.write_buffer_memory.try_acquire(memory_size);
   if (!permit) {
-    while (!inodes_with_open_batch_.empty()) close_batch(InodeReference(inodes_with_open_batch_.begin()->second));
+    while (!inodes_with_open_batch_.empty())
+      close_batch(InodeReference(inodes_with_open_batch_.begin()->second));
     permit = co_await context_.write_buffer_memory.acquire(memory_size);
   }
   batch->memory_permits.push_back(*std::move(permit));
@@ -221,8 +222,8 @@ Task<> WriteBuffer::log_batches(InodeReference inode, bool retires) {
     for (Mapping mapping : batch->stored_mappings) {
       mapping.range = {mapping.range.begin + batch->stored_offset, mapping.range.end + batch->stored_offset};
       if (is_lost(mapping)) {
-        context_.logger.error("inode {}: no space is left to repeat the buffered write at offset {}", inode->id,
-                              mapping.range.begin);
+        context_.logger.error("inode {}: no space is left to repeat the buffered write at offset {}",
+                              inode->id, mapping.range.begin);
         state.has_lost_writes = true;
       }
       mappings.push_back(std::move(mapping));

@@ -101,7 +101,8 @@ Task<std::optional<fs::FileHandle>> FileReopener::find_inherited_handle(uint64_t
   if (old_file == nullptr) co_return std::nullopt;
   const fs::FileHandle handle = old_file->get_newest_handle();
   if (handle.incarnation != context_.node.get_session()) co_return std::nullopt;
-  const Status status = co_await context_.node.call(TimePoint::max(), &fs::FileSystem::flush, handle, fs::FlushCause::kClose);
+  const Status status =
+      co_await context_.node.call(TimePoint::max(), &fs::FileSystem::flush, handle, fs::FlushCause::kClose);
   if (status.ok()) co_return handle;
   if (OpenFileTable::OpenFile* const file = context_.files.find_file(number))
     file->handle.incarnation = kNoIncarnation;

@@ -22,7 +22,8 @@ class BufferedWriteTest : public FileSystemFixture {
   }
 
   InodeId create_buffered_file() {
-    EXPECT_OK(writer_.run([](FileSystem& fs) { return fs.set_attributes(kRootInode, {.is_buffered = true}); }));
+    EXPECT_OK(
+        writer_.run([](FileSystem& fs) { return fs.set_attributes(kRootInode, {.is_buffered = true}); }));
     return writer_.create_file("file");
   }
   void write_block(uint64_t index, char value) {
@@ -38,7 +39,8 @@ class BufferedWriteTest : public FileSystemFixture {
   char read_block(TestNode& node, uint64_t index) const {
     const Result<std::string> data = node.try_to_read(inode_, {index * kBlockSize, (index + 1) * kBlockSize});
     if (has_error(data, EIO)) return '!';
-    return data.ok() && !data->empty() && *data == std::string(kBlockSize, data->front()) ? data->front() : '?';
+    return data.ok() && !data->empty() && *data == std::string(kBlockSize, data->front()) ? data->front()
+                                                                                          : '?';
   }
   std::string read_blocks(Range indexes) {
     std::string values;
@@ -112,8 +114,6 @@ TEST_F(BufferedWriteTest, WriterReadsAnOverwriteOfABatchThatIsBeingLogged) {
 
 TEST_F(BufferedWriteTest, CrashLeavesALostRangeUntilItIsOverwritten) {
   start_buffering();
-  // An idle log is trimmed meanwhile.
-  simulator_.run_for(10s);
   crash_writer();
   EXPECT_EQ(read_blocks({0, 4}), "aa!!");
   const uint64_t size = get_attributes(inode_).size;
@@ -127,6 +127,16 @@ TEST_F(BufferedWriteTest, CrashLeavesALostRangeUntilItIsOverwritten) {
   ASSERT_EQ(report.damaged_files.size(), 1);
   EXPECT_EQ(report.damaged_files[0].path, "/file");
   EXPECT_THAT(report.damaged_files[0].ranges, testing::ElementsAre(Range{3 * kBlockSize, size}));
+}
+
+TEST_F(BufferedWriteTest, TrimmingOfTheLogKeepsTheIntent) {
+  for (const uint64_t index : {0, 1}) write_block(index, 'a');
+  // This flushes the records before the intent.
+  ASSERT_OK(writer_.truncate_file(inode_, 2 * kBlockSize));
+  write_block(2, 'a');
+  simulator_.run_for(10s);
+  crash_writer();
+  EXPECT_EQ(read_blocks({0, 3}), "aa!");
 }
 
 TEST_F(BufferedWriteTest, CrashHidesALoggedWriteThatWasOverwrittenInMemory) {
@@ -291,6 +301,9 @@ class BufferedCrashRun : public BufferedWriteTest {
   // Returns false if the program has finished before the power loss.
   bool run_and_check(uint64_t event_count, bool crashes_servers) {
     simulator_.get_config().flush_interval = 2ms;
+    simulator_.get_config().logged_payload_limit = 2 * kBlockSize;
+    // This reserves the regions and the metadata space.
+    writer_.write(writer_.create_file("other"), 0, std::string(3 * kBlockSize, 'o'));
     const auto result = writer_.start(
         [this, file = writer_.get_handle(inode_)](FileSystem& fs) { return run_program(fs, file); });
     const uint64_t last_event = simulator_.get_event_count() + event_count;
@@ -311,7 +324,7 @@ class BufferedCrashRun : public BufferedWriteTest {
     }
     if (result->has_value()) {
       EXPECT_OK(result->value());
-      EXPECT_GE(count_buffered_writes(), 6);
+      EXPECT_GE(count_buffered_writes(), 5);
     }
     TearDown();
     return !result->has_value();
@@ -326,10 +339,10 @@ class BufferedCrashRun : public BufferedWriteTest {
 
   void TestBody() override {}
 
-  // An empty range stands for fsync. The writes of 20 blocks have extents of their own.
+  // An empty range stands for fsync. The writes of 3 blocks have extents of their own.
   Task<Status> run_program(FileSystem& fs, FileHandle file) {
-    static constexpr std::array<Range, 13> kSteps{
-        {{0, 1}, {1, 2}, {2, 3}, {3, 23}, {2, 4}, {90, 91}, {1, 3}, {4, 5}, {}, {4, 5}, {23, 24}, {24, 44}, {24, 25}}};
+    static constexpr std::array<Range, 11> kSteps{
+        {{0, 1}, {1, 2}, {2, 5}, {2, 4}, {90, 91}, {1, 3}, {4, 5}, {}, {4, 5}, {5, 6}, {6, 7}}};
     for (char value = 'a'; const Range indexes : kSteps) {
       if (indexes.is_empty()) {
         CO_RETURN_IF_ERROR(co_await fs.flush(file, FlushCause::kFsync));
@@ -339,7 +352,8 @@ class BufferedCrashRun : public BufferedWriteTest {
       for (uint64_t index = indexes.begin; index < indexes.end; ++index) blocks_[index].pending_value = value;
       const Buffer data = Buffer::copy_from(std::string(indexes.get_length() * kBlockSize, value));
       CO_RETURN_IF_ERROR(co_await fs.write(file, indexes.begin * kBlockSize, data));
-      for (uint64_t index = indexes.begin; index < indexes.end; ++index) blocks_[index].returned_value = value;
+      for (uint64_t index = indexes.begin; index < indexes.end; ++index)
+        blocks_[index].returned_value = value;
       ++value;
     }
     CO_RETURN_IF_ERROR(co_await fs.flush(file, FlushCause::kClose));
@@ -350,17 +364,21 @@ class BufferedCrashRun : public BufferedWriteTest {
   std::map<uint64_t, Block> blocks_;
 };
 
-TEST(BufferedCrashTest, PowerLossOfTheWriterAfterEachEvent) {
-  uint64_t event_count = 0;
-  while (!HasFailure() && BufferedCrashRun().run_and_check(event_count, /*crashes_servers=*/false)) ++event_count;
-  RecordProperty("event_count", static_cast<int>(event_count));
+// The parameter is the first of the events, of which each run takes every fourth.
+class BufferedCrashTest : public testing::TestWithParam<int> {};
+
+TEST_P(BufferedCrashTest, PowerLossOfTheWriterAfterEachEvent) {
+  uint64_t event_count = GetParam();
+  while (!HasFailure() && BufferedCrashRun().run_and_check(event_count, /*crashes_servers=*/false))
+    event_count += 4;
 }
 
-TEST(BufferedCrashTest, PowerLossOfTheWriterAndAllDisks) {
-  constexpr uint64_t kEventStep = 7;
+INSTANTIATE_TEST_SUITE_P(Residues, BufferedCrashTest, testing::Range(0, 4));
+
+TEST(BufferedClusterCrashTest, PowerLossOfTheWriterAndAllDisksAfterEachSeventhEvent) {
   uint64_t event_count = 0;
   while (!HasFailure() && BufferedCrashRun().run_and_check(event_count, /*crashes_servers=*/true))
-    event_count += kEventStep;
+    event_count += 7;
 }
 
 }  // namespace
