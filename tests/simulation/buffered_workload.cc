@@ -96,8 +96,10 @@ class BufferedWorkload final : public Workload {
   }
 
   void observe_view(const cluster::ClusterView& view) override {
-    for (const auto& [incarnation, member] : view.members) {
-      if (member.state != cluster::MemberState::kActive) ended_incarnations_.insert(incarnation);
+    for (const BufferedFile& file : files_) {
+      for (const Incarnation writer : file.writers) {
+        if (view.get_state(writer) != cluster::MemberState::kActive) ended_incarnations_.insert(writer);
+      }
     }
   }
 
