@@ -27,4 +27,9 @@ A request for reclamation also names the disks that have failed for less than `l
 
 A write that is within `df`, but does not fit without the unreachable disk, still waits 32 s. It succeeds if the link returns meanwhile.
 
-There is no directed test. Two attempts, with small holes in a full file system and one partitioned link, also passed without the fix. Seed 112 reproduces the stall on d3893dae.
+## Test
+
+`ReclamationBeyondTheFreeSpaceAwaitsOnlyARecentlyFailedDisk` sends the requests to the leader itself, and fails without the guard `lasting_disk_outage`. It does not cover the node's list of recently failed disks.
+
+A test through `write` needs a final balance above the write's size while `df` is below it and the data mover is idle. Small holes in a full file system did not give that.
+Of 34 fills with a partitioned link, with 6 to 8 disks, one differed without the fix, by one more wait of 32 s. That depends on the placement, so it became no test. Seed 112 reproduces the stall on d3893dae.

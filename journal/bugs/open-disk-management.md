@@ -10,4 +10,5 @@ Found by an independent storage test, model-labelled.
 It starts only after the recovery of the previous leader, which can be later than the first report. Until then a disk counts as rebuilt if it has `needs_rebuild` and no replica. The reports
 continue, so a disk that still has shards causes the handover a few seconds later.
 
-**Test:** `DiskPartitionTest.RebuiltDiskCountsTowardTheHandoverOnlyWhileItHasShards`. It replaces a system test that waited 60 s for the rebuild.
+**Test:** `DiskPartitionTest.RebuiltDiskCountsTowardTheHandoverOnlyWhileItHasShards`. It sets the predicate itself, so
+`DiskHealthTest.LeaderWithARebuiltDiskAndOneBrokenLinkKeepsItsRole` runs the real roles in the simulator. It has the steps of the former system test, which waited 60 s for the rebuild, and watches the leader for 3 min in place of 30 s.

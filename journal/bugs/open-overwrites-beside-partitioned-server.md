@@ -12,3 +12,20 @@ Block servers copy the shards of a compaction, so it [omits the partitioned disk
 No block server can both read the sources and write that disk. A fix needs a copy path through a node or the leader, which was not attempted for lack of time.
 
 Test: `OverwritesUseTheCapacityOfAPartitionedBlockServer`, an expected failure.
+
+## A second symptom
+
+In 7 of 16 runs (8 seeds, 82% and 88%), the first refusal is "a metadata area is full", and otherwise "no data sectors are free". In the two that we examined, `df` was 0, so the ledger could grant no page sectors.
+The test's seed changed to the first message with 388f8ab8, and the test then accepted any ENOSPC. It now accepts only these two messages, the first only with an exhausted `df`.
+
+## The refusals can outlast the partition (open)
+
+We also tried to require that the remaining overwrites succeed 2 min after the links are repaired. That held on `ff31343a`, and failed on `8c58be53`. These runs of the test's workload
+on `8c58be53` repair the links at the first refusal, and wait 2 min after each refusal:
+
+| Seed | Without a partition | First refusal | Later refusals, with working links |
+|---|---|---|---|
+| 1 | None | At 78% of the file, for metadata | Three in a row at 97%, with `df` 0 for 6 min |
+| 2 | None | At 30%, for data | Three in a row at 84%, with `df` 0 for 6 min |
+
+The runs ended there, so it is unknown whether the space returns without a deletion. The cause was not traced. Whether it occurs depends on the timing, so no test asserts it.

@@ -33,7 +33,7 @@ cut each `splice` and `sendfile` at the size from `statx(AT_STATX_DONT_SYNC)`. I
 |---|---|
 | None | 20 of 173 |
 | The node sets the size marker before it answers the announcement. The reply to the local truncation replaces it under the inode lock, so no write sees it. | 2 of 396 |
-| An empty read also waits for the announcement of its generation. | 0 of 974 |
+| An empty read also waits for the announcement of its generation. | 0 of 1,000 |
 
 In those two rounds, an empty `copy_file_range` had shown the truncation before its announcement, and the next call took the old size. A read with data already waited for the announcement.
 An empty one now sends one report for each generation that it does not know to be announced.
@@ -45,6 +45,7 @@ An empty one now sends one report for each generation that it does not know to b
 | Set the marker for each announcement during a local truncation | A node announces its own truncation to itself, so each of 100 plain `ftruncate` calls set a marker. After its removal, all pages beyond the end count as cached, and later writes would invalidate them. So the requested size sets none, unless another node reports a truncation to it. |
 
 **Tests:** `PendingTruncationTest` and `SizePublicationTest.EmptyReadWaitsForTheAnnouncementOfATruncation`. The differential test is unchanged.
+On v793, its 300 rounds passed in 36 runs with seed 1, and in 24 with other seeds.
 
 ## What remains on a kernel that cuts
 

@@ -1,5 +1,6 @@
 #include "space/server/reclamation_service.h"
 
+#include "base/guard.h"
 #include "runtime/combinators.h"
 #include "space/space_client.h"
 
@@ -62,8 +63,9 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   const bool has_recent_outage =
       lacks_disks && topology_.get_usable_disks({request.recently_failed_disks().begin(),
                                                  request.recently_failed_disks().end()}) != counted_disks;
-  const bool awaits_disks =
-      (has_recent_outage || mover_.get_target_disks() != counted_disks) && may_become_admissible(request);
+  const bool awaits_disks = ((GYREFS_GUARD(lasting_disk_outage) ? has_recent_outage : lacks_disks) ||
+                             mover_.get_target_disks() != counted_disks) &&
+                            may_become_admissible(request);
   // A late member or a recovery may free space. Recovery runs on the leader, whose own writes do not wait.
   const bool awaits_members =
       context.caller != membership_.get_incarnation() && (is_incomplete || has_unrecovered_member());

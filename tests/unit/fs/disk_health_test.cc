@@ -7,11 +7,11 @@
 namespace gyrefs::fs {
 namespace {
 
-// Block servers with fault_tolerance = 2, three managers and three nodes.
+// Block servers, three managers and three nodes.
 class DiskHealthCluster {
  public:
-  explicit DiskHealthCluster(size_t disk_count, uint64_t disk_size = 256 * kMiB)
-      : simulator(1, {.fault_tolerance = 2}), cluster(simulator, disk_count, disk_size, 3) {
+  explicit DiskHealthCluster(size_t disk_count, uint64_t disk_size = 256 * kMiB, uint32_t fault_tolerance = 2)
+      : simulator(1, {.fault_tolerance = fault_tolerance}), cluster(simulator, disk_count, disk_size, 3) {
     for (int index = 0; index < 3; ++index)
       nodes.emplace_back(simulator.add_process(fmt::format("node-{}", index)));
   }
@@ -46,9 +46,10 @@ class DiskHealthCluster {
     return longest_round;
   }
   void create_shared_file() { shared_inode_ = nodes[0].create_file("shared"); }
-  const cluster::DiskState& get_state(DiskId disk) const {
-    return nodes[2].get_instance().get_context().membership.get_view().disks[disk];
+  const cluster::ClusterView& get_view() const {
+    return nodes[2].get_instance().get_context().membership.get_view();
   }
+  const cluster::DiskState& get_state(DiskId disk) const { return get_view().disks[disk]; }
   bool wait_for_health(DiskId disk, DiskHealth health, Duration timeout) {
     return simulator.run_until([&] { return get_state(disk).health == health; }, timeout);
   }
@@ -87,6 +88,35 @@ TEST(DiskHealthTest, IdleDiskThatHangsIsRebuiltElsewhereAndReturnsToService) {
   test.cluster.disks[0]->set_hung(false);
   EXPECT_TRUE(test.wait_for_health(0, DiskHealth::kHealthy, 10s));
   EXPECT_FALSE(test.get_state(0).needs_rebuild);
+}
+
+TEST(DiskHealthTest, LeaderWithARebuiltDiskAndOneBrokenLinkKeepsItsRole) {
+  DiskHealthCluster test(6, 64 * kMiB, /*fault_tolerance=*/1);
+  const InodeId inode = test.store_file(8 * kMiB);
+  ASSERT_GT(test.get_used_bytes(5), 0);
+  test.cluster.block_servers[5]->crash();
+  ASSERT_TRUE(
+      test.simulator.run_until([&] { return test.get_view().disk_table.count_replicas(5) == 0; }, 90s));
+  const std::string leader_name = test.get_view().members.at(test.get_view().leader).name;
+  const auto get_term_id = [&] { return test.get_view().stamp.get_id().term_id; };
+  const uint64_t initial_term_id = get_term_id();
+  DiskId unreachable_disk = 3;
+  for (SimulatedProcess* manager : test.cluster.managers) {
+    if (manager->get_host() == leader_name) {
+      manager->crash();
+    } else {
+      test.simulator.get_network().partition(manager->get_host(),
+                                             test.cluster.block_servers[unreachable_disk++]->get_host());
+    }
+  }
+  ASSERT_TRUE(test.simulator.run_until([&] { return get_term_id() != initial_term_id; }, 30s));
+  const uint64_t term_id = get_term_id();
+  // A manager gives up its role at most once in 80 s.
+  test.simulator.run_for(3min);
+  EXPECT_EQ(test.get_view().list_unavailable_disks().size(), 2);
+  EXPECT_EQ(test.get_counter("probe_leader_isolated"), 0);
+  EXPECT_EQ(get_term_id(), term_id);
+  EXPECT_TRUE(test.nodes[1].read_file(inode) == std::string(8 * kMiB, 'x'));
 }
 
 TEST(DiskHealthTest, DiskWithoutAReadableSectorIsHung) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "capacity_cluster.h"
+#include "space/space_client.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -135,9 +136,32 @@ TEST(SpaceLedgerTest, OverwritesUseTheCapacityOfAPartitionedBlockServer) {
   Status write_status;
   for (uint64_t end = kBlockSize; end <= file_size && write_status.ok(); end += 2 * kBlockSize)
     write_status = cluster.try_write(file, {end - kBlockSize, end});
-  // The timing decides whether the data or the metadata runs out of space first.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_error_code(write_status), ErrorCode()), "No space left on device");
+  // Data and metadata pages share the balance, and the timing decides which of them it refuses first.
+  const bool lacks_pages = write_status.message() == "a metadata area is full";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write_status, Status()),
+                          lacks_pages ? "a metadata area is full" : "no data sectors are free");
+  EXPECT_ERROR(ENOSPC, write_status);
+  if (lacks_pages) EXPECT_LT(cluster.fetch_usage().free_bytes, kBlockSize);
   cluster.expect_contents(file);
+}
+
+TEST(SpaceLedgerTest, ReclamationBeyondTheFreeSpaceAwaitsOnlyARecentlyFailedDisk) {
+  CapacityCluster cluster({.disk_size = 8 * kMiB});
+  // The final balance never rules a preallocated write out, so only the disk decides.
+  proto::SpaceReclaimRequest request;
+  request.set_required_bytes(2 * cluster.fetch_usage().total_bytes);
+  request.set_uses_preallocation(true);
+  const NodeContext& context = cluster.get_node().get_instance().get_context();
+  space::SpaceClient client(context, context.membership);
+  const auto is_reported_full = [&] {
+    return cluster.get_node().get_process().run(client.call<proto::SpaceReclaimReply>(request)).is_full();
+  };
+  cluster.get_simulator().run_for(30s);
+  ASSERT_TRUE(is_reported_full());
+  request.add_failed_disks(5);
+  EXPECT_TRUE(is_reported_full());
+  request.add_recently_failed_disks(5);
+  EXPECT_FALSE(is_reported_full());
 }
 
 TEST(SpaceLedgerTest, CompactionOmitsABlockServerThatIsPartitionedFromTheOthers) {
