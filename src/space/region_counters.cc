@@ -47,14 +47,13 @@ Status RegionCounters::load_disk_counter(const storage::ObjectEntry& entry) {
 
 std::map<std::string, std::optional<std::string>> RegionCounters::take_changed_entries() {
   std::map<std::string, std::optional<std::string>> entries;
-  for (const DiskBoot& boot : std::exchange(changed_boots_, {})) {
-    auto& value = entries[make_table_key(TablePrefix::kDiskCounter, {boot.first, boot.second})];
+  for (const auto& [boot, stored_totals] : std::exchange(stored_totals_, {})) {
     const ShardTotals totals = boot_totals_.at(boot);
-    if (totals.shard_count == 0) {
-      boot_totals_.erase(boot);
-    } else {
+    if (totals.shard_count == 0) boot_totals_.erase(boot);
+    if (totals == stored_totals) continue;
+    auto& value = entries[make_table_key(TablePrefix::kDiskCounter, {boot.first, boot.second})];
+    if (totals.shard_count > 0)
       value = encode_key_number(totals.shard_count) + encode_key_number(totals.sector_count);
-    }
   }
   return entries;
 }
@@ -76,13 +75,16 @@ void RegionCounters::add_multiple(const Region& region, int64_t factor) {
   }
   totals_.sparse_region_count += region.is_sparse() ? multiplier : 0;
   for (const Shard& shard : region.layout.shards) {
-    add_shards({shard.disk, shard.verified_boot_id}, {multiplier, multiplier * region.live_row_count});
-    changed_boots_.emplace(shard.disk, shard.verified_boot_id);
+    change_shards({shard.disk, shard.verified_boot_id}, {multiplier, multiplier * region.live_row_count});
   }
   for (const RetainedShard& shard : region.layout.retained_shards) {
-    add_shards({shard.disk, kUnverifiedBootId}, {multiplier, multiplier * shard.rows.get_total_length()});
-    changed_boots_.emplace(shard.disk, kUnverifiedBootId);
+    change_shards({shard.disk, kUnverifiedBootId}, {multiplier, multiplier * shard.rows.get_total_length()});
   }
+}
+
+void RegionCounters::change_shards(DiskBoot boot, ShardTotals difference) {
+  stored_totals_.try_emplace(boot, boot_totals_[boot]);
+  add_shards(boot, difference);
 }
 
 void RegionCounters::add_shards(DiskBoot boot, ShardTotals difference) {

@@ -10,6 +10,8 @@ struct ShardTotals {
   uint64_t shard_count = 0;
   // Of the live rows.
   uint64_t sector_count = 0;
+
+  bool operator==(const ShardTotals&) const = default;
 };
 
 struct TableTotals {
@@ -52,13 +54,16 @@ class RegionCounters {
   using DiskBoot = std::pair<DiskId, uint64_t>;
 
   void add_multiple(const Region& region, int64_t factor);
+  // Like add_shards, for a change that the table does not have yet.
+  void change_shards(DiskBoot boot, ShardTotals difference);
   void add_shards(DiskBoot boot, ShardTotals difference);
 
   TableTotals totals_;
   std::vector<ShardTotals> disk_totals_ = std::vector<ShardTotals>(kMaxDiskCount);
   // By disk and verified_boot_id.
   std::map<DiskBoot, ShardTotals> boot_totals_;
-  std::set<DiskBoot> changed_boots_;
+  // The totals that the table has for the counters that may have changed.
+  std::map<DiskBoot, ShardTotals> stored_totals_;
 };
 
 }  // namespace gyrefs::space

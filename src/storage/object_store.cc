@@ -330,7 +330,13 @@ uint64_t ObjectStore::get_unreadable_page_count() const { return context_->unrea
 
 // The rings and reservations of many idle nodes would otherwise fill the metadata areas.
 Task<> ObjectStore::checkpoint_after_delay() {
-  co_await context_->environment.runtime.sleep_for(LeaseTiming(context_->environment.config).base_period / 2);
+  const Config& config = context_->environment.config;
+  // A busy store would write the same pages each time. If they are many, it waits for the limit of its log.
+  LogPosition position = 0;
+  do {
+    position = log_.get_last_position();
+    co_await context_->environment.runtime.sleep_for(LeaseTiming(config).base_period / 2);
+  } while (log_.get_last_position() > position && context_->cache.get_dirty_bytes() > config.log_size / 2);
   is_delayed_checkpoint_pending_ = false;
   request_checkpoints();
 }

@@ -44,13 +44,14 @@ std::optional<DiskId> ReplicaHost::find_own_disk() const {
 }
 
 bool ReplicaHost::is_initial_table(const DiskTable& table) const {
-  const auto is_unchanged = [this](const DiskEntry& entry) {
-    const std::vector<BlockServerConfig>& servers = environment_.config.block_servers;
-    const auto server = std::ranges::find(servers, entry.name, &BlockServerConfig::name);
-    return entry.is_initial() && entry.phase == DiskPhase::kActive && server != servers.end() &&
-           server->address == entry.address;
+  const auto is_unchanged = [](const DiskEntry& entry, const BlockServerConfig& server) {
+    return entry.is_initial() && entry.phase == DiskPhase::kActive && server.name == entry.name &&
+           server.address == entry.address;
   };
-  return placement_.is_initial(table) && std::ranges::all_of(table.entries, is_unchanged);
+  // The id of an initial disk is its index in the configuration.
+  return placement_.is_initial(table) &&
+         std::ranges::mismatch(table.entries, environment_.config.block_servers, is_unchanged).in1 ==
+             table.entries.end();
 }
 
 Task<> ReplicaHost::load_replicas(uint64_t cluster_id) {

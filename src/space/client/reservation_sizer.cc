@@ -17,17 +17,23 @@ constexpr uint64_t kMinWritesPerWideReservation = 4;
 // their placement follows the load of the disks.
 constexpr Duration kNarrowTargetDuration = 30s;
 constexpr Duration kWideTargetDuration = 3s;
+// With more members, wide reservations grow in proportion, so that the leader places about 100 a second.
+constexpr size_t kUnscaledMemberCount = 300;
 
 }  // namespace
 
-uint64_t ReservationSizer::choose_size(Runtime& runtime, StripeShape shape, uint64_t required_bytes) const {
+uint64_t ReservationSizer::choose_size(Runtime& runtime, StripeShape shape, uint64_t required_bytes,
+                                       size_t member_count) const {
   uint64_t min_size = kMinNarrowReservationSize;
   Duration target_duration = kNarrowTargetDuration;
   if (shape.data_shard_count > kNarrowDataShardCount) {
-    min_size = std::max(
-        kMinWideReservationSizes.begin + runtime.get_random_number() % kMinWideReservationSizes.get_length(),
-        kMinWritesPerWideReservation * required_bytes);
-    target_duration = kWideTargetDuration;
+    const auto scale = [&](uint64_t value) {
+      return value * std::max(member_count, kUnscaledMemberCount) / kUnscaledMemberCount;
+    };
+    min_size = std::max(scale(kMinWideReservationSizes.begin +
+                              runtime.get_random_number() % kMinWideReservationSizes.get_length()),
+                        kMinWritesPerWideReservation * required_bytes);
+    target_duration = Duration(scale(kWideTargetDuration.count()));
   }
   const bool should_grow = runtime.get_time() - last_grant_time_ < target_duration;
   return std::clamp(should_grow ? 2 * last_grant_size_ : last_grant_size_ / 2, min_size, kMaxReservationSize);

@@ -9,7 +9,8 @@ namespace gyrefs::space {
 class ReservationSizer {
  public:
   // Returns the size of the next reservation. `required_bytes` are those for which writes wait.
-  uint64_t choose_size(Runtime& runtime, StripeShape shape, uint64_t required_bytes) const;
+  uint64_t choose_size(Runtime& runtime, StripeShape shape, uint64_t required_bytes,
+                       size_t member_count) const;
   void record_grant(TimePoint time, uint64_t size) {
     last_grant_time_ = time;
     last_grant_size_ = size;

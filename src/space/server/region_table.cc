@@ -156,11 +156,14 @@ void RegionTable::set_narrowed(const RegionHandle& region, bool is_narrowed) {
   });
 }
 
-void RegionTable::set_verified_boot_id(const RegionHandle& region, size_t shard_index, uint64_t boot_id) {
+void RegionTable::set_verified_boot_ids(const RegionHandle& region,
+                                        const std::map<size_t, uint64_t>& boot_ids) {
   update_region(region, [&](Region& changed) {
-    changed.layout.shards.at(shard_index).verified_boot_id = boot_id;
+    for (const auto& [shard_index, boot_id] : boot_ids) {
+      changed.layout.shards.at(shard_index).verified_boot_id = boot_id;
+      shard_listener_(changed.layout.id, changed.layout.shards[shard_index]);
+    }
     store_record(changed);
-    shard_listener_(changed.layout.id, changed.layout.shards[shard_index]);
   });
 }
 

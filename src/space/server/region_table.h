@@ -112,7 +112,11 @@ class RegionTable {
   void keep_bytes(const RegionHandle& region, const RangeSet& kept_bytes);
   void close_region(const RegionHandle& region);
   void set_narrowed(const RegionHandle& region, bool is_narrowed);
-  void set_verified_boot_id(const RegionHandle& region, size_t shard_index, uint64_t boot_id);
+  void set_verified_boot_id(const RegionHandle& region, size_t shard_index, uint64_t boot_id) {
+    set_verified_boot_ids(region, {{shard_index, boot_id}});
+  }
+  // `boot_ids` is indexed by shard.
+  void set_verified_boot_ids(const RegionHandle& region, const std::map<size_t, uint64_t>& boot_ids);
   // Makes every shard unverified.
   void request_verification(const RegionHandle& region);
   // Adds the live ones of `bytes` to Region::lost_bytes, or removes them. Returns true if that is a change.

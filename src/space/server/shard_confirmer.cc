@@ -11,6 +11,7 @@ ShardConfirmer::ShardConfirmer(const Environment& environment, cluster::Membersh
     : environment_(environment), membership_(membership), table_(table), tasks_(environment.tasks) {
   table.set_shard_listener(std::bind_front(&ShardConfirmer::add_shard, this));
   tasks_.spawn(add_recent_shards());
+  tasks_.spawn(store_confirmations());
 }
 
 Task<> ShardConfirmer::add_recent_shards() {
@@ -33,6 +34,8 @@ void ShardConfirmer::add_shard(RegionId region, const Shard& shard) {
   if (shard.verified_boot_id != membership_.get_view().disks[shard.disk].boot_id) return;
   DiskQueue& queue = queues_[shard.disk];
   queue.regions.insert(region);
+  if (const auto entry = confirmations_.find(region); entry != confirmations_.end())
+    entry->second.erase(shard.disk);
   if (!std::exchange(queue.is_running, true)) tasks_.spawn(run_rounds(shard.disk));
 }
 
@@ -46,13 +49,11 @@ Task<> ShardConfirmer::run_rounds(DiskId disk) {
       queue.regions.merge(regions);
       continue;
     }
-    const cluster::DiskState state = membership_.get_view().disks[disk];
+    const cluster::DiskState& state = membership_.get_view().disks[disk];
     for (const RegionId id : regions) {
-      const RegionHandle region = (co_await table_.load_region(id)).value_or(nullptr);
-      if (region != nullptr && !queue.regions.contains(id)) confirm_shard(region, disk, state);
+      if (!queue.regions.contains(id)) confirmations_[id][disk] = {state.boot_id, state.content_id};
     }
-    // A failure is permanent, and every later request reports it.
-    (co_await table_.commit()).IgnoreError();
+    confirmation_added_.notify_all();
   }
   queue.is_running = false;
 }
@@ -72,12 +73,33 @@ Task<bool> ShardConfirmer::confirm_writes(DiskId disk, uint64_t boot_id) {
   co_return view.disks[disk].boot_id == boot_id;
 }
 
-void ShardConfirmer::confirm_shard(const RegionHandle& region, DiskId disk, const cluster::DiskState& state) {
-  const std::vector<Shard>& shards = region->layout.shards;
-  const auto shard = std::ranges::find(shards, disk, &Shard::disk);
-  if (shard == shards.end() || shard->verified_boot_id != state.boot_id) return;
-  table_.set_verified_boot_id(region, shard - shards.begin(), state.content_id);
-  ++confirmed_count_;
+Task<> ShardConfirmer::store_confirmations() {
+  // A step must leave room in the table's write buffer, for which reservations would wait.
+  constexpr size_t kStepRegionCount = 256;
+  for (;;) {
+    while (confirmations_.empty()) co_await confirmation_added_.wait();
+    for (size_t count = 0; count < kStepRegionCount && !confirmations_.empty(); ++count) {
+      const RegionId id = confirmations_.begin()->first;
+      const RegionHandle region = (co_await table_.load_region(id)).value_or(nullptr);
+      const auto entry = confirmations_.extract(id);
+      if (region != nullptr) confirm_shards(region, entry.mapped());
+    }
+    // A failure is permanent, and every later request reports it.
+    (co_await table_.commit()).IgnoreError();
+  }
+}
+
+void ShardConfirmer::confirm_shards(const RegionHandle& region,
+                                    const std::map<DiskId, Confirmation>& confirmations) {
+  std::map<size_t, uint64_t> content_ids;
+  for (size_t index = 0; const Shard& shard : region->layout.shards) {
+    const auto entry = confirmations.find(shard.disk);
+    if (entry != confirmations.end() && entry->second.boot_id == shard.verified_boot_id)
+      content_ids[index] = entry->second.content_id;
+    ++index;
+  }
+  if (!content_ids.empty()) table_.set_verified_boot_ids(region, content_ids);
+  confirmed_count_ += content_ids.size();
 }
 
 }  // namespace gyrefs::space

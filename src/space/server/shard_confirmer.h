@@ -22,6 +22,11 @@ class ShardConfirmer {
     std::set<RegionId> regions;
     bool is_running = false;
   };
+  // A committed write counter covers the shard, if that still has `boot_id`.
+  struct Confirmation {
+    uint64_t boot_id = 0;
+    uint64_t content_id = 0;
+  };
 
   // Adds the shards that the previous leader has not confirmed, unless their regions are old.
   Task<> add_recent_shards();
@@ -29,12 +34,17 @@ class ShardConfirmer {
   Task<> run_rounds(DiskId disk);
   // Returns true once the view has a write counter that covers the writes acknowledged before the call.
   Task<bool> confirm_writes(DiskId disk, uint64_t boot_id);
-  void confirm_shard(const RegionHandle& region, DiskId disk, const cluster::DiskState& state);
+  // One view ends the rounds of all disks, so this changes the record of a region once for all its shards.
+  Task<> store_confirmations();
+  void confirm_shards(const RegionHandle& region, const std::map<DiskId, Confirmation>& confirmations);
 
   Environment environment_;
   cluster::Membership& membership_;
   RegionTable& table_;
   std::map<DiskId, DiskQueue> queues_;
+  // Not yet in the table.
+  std::map<RegionId, std::map<DiskId, Confirmation>> confirmations_;
+  Condition confirmation_added_;
   uint64_t& confirmed_count_ = environment_.metrics.get_counter("confirmed_shard_count");
   TaskGroup tasks_;
 };

@@ -59,6 +59,24 @@ struct ObjectStoreTest : testing::Test, StorageFixture {
   std::optional<ObjectStore> objects;
 };
 
+TEST_F(ObjectStoreTest, DefersTheCheckpointOfManyPagesUntilTheChangesEnd) {
+  constexpr uint64_t kEntryCount = 4000;
+  store_object(kEntryCount);
+  config.log_size = 256 * kKiB;
+  restart_store();
+  Object& object = open_object();
+  const uint64_t& checkpoint_count = environment.metrics.get_counter("metadata_checkpoint_count");
+  const uint64_t initial_count = checkpoint_count;
+  put_entries(object, {0, kEntryCount}, 3);
+  for (int second = 0; second < 20; ++second) {
+    put_entries(object, {0, 1});
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(checkpoint_count, initial_count);
+  simulator.run_for(20s);
+  EXPECT_EQ(checkpoint_count, initial_count + 1);
+}
+
 TEST_F(ObjectStoreTest, HandoffTakesFewRoundTrips) {
   store_object(2);
   Object* object = nullptr;
