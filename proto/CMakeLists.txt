@@ -13,6 +13,8 @@ endforeach()
 
 # fs.proto imports fs_format.proto.
 target_link_libraries(proto_fs PUBLIC proto_fs_format)
+# snapshot.proto imports fs.proto.
+target_link_libraries(proto_snapshot PUBLIC proto_fs)
 # quota.proto imports storage.proto.
 target_link_libraries(proto_quota PUBLIC proto_storage)
 # These import stamp.proto.

@@ -27,6 +27,7 @@ void add_usage_command(CLI::App& parent);
 void add_policy_command(CLI::App& parent);
 void add_quota_command(CLI::App& parent);
 void add_project_command(CLI::App& parent);
+void add_snapshot_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 // Adds a subcommand of `gyrefs quota`.
 void add_quota_show_command(CLI::App& quota);

@@ -41,6 +41,7 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::cli::add_policy_command(app);
   gyrefs::cli::add_quota_command(app);
   gyrefs::cli::add_project_command(app);
+  gyrefs::cli::add_snapshot_command(app);
   gyrefs::cli::add_bench_command(app);
   try {
     app.parse(argument_count, arguments);

@@ -192,6 +192,17 @@ Task<> ClusterManager::enable_quotas(Incarnation leader) {
   return implementation_->commit_as_leader(leader, [](ClusterView& view) { view.has_quotas = true; });
 }
 
+Task<Epoch> ClusterManager::change_snapshots(Incarnation leader, SnapshotChange change) {
+  const auto epoch = std::make_shared<Epoch>();
+  const ViewCommitter::Change change_view = [epoch, change = std::move(change)](ClusterView& view) {
+    // Without this step, a commit that changes nothing would keep the previous epoch.
+    *epoch = ++view.epoch;
+    change(view, view.snapshots);
+  };
+  co_await implementation_->commit_as_leader(leader, change_view);
+  co_return *epoch;
+}
+
 Task<> ClusterManager::remove_members(Incarnation leader, std::vector<Incarnation> members) {
   return implementation_->commit_as_leader(leader, [members = std::move(members)](ClusterView& view) {
     for (const Incarnation incarnation : members) {

@@ -31,6 +31,10 @@ class ClusterManager {
   Task<> remove_members(Incarnation leader, std::vector<Incarnation> members);
   // Sets ClusterView::has_quotas.
   Task<> enable_quotas(Incarnation leader);
+  // Modifies the snapshots of the next view. It runs again after a commit in doubt.
+  using SnapshotChange = std::function<void(const ClusterView&, SnapshotList&)>;
+  // Returns the epoch of a view with the change.
+  Task<Epoch> change_snapshots(Incarnation leader, SnapshotChange change);
 
  private:
   class Implementation;

@@ -10,6 +10,7 @@
 #include "base/disk_table.h"
 #include "block/disk_stamp.h"
 #include "cluster/damage_report.h"
+#include "cluster/snapshot_list.h"
 
 namespace gyrefs::cluster {
 
@@ -110,6 +111,7 @@ struct ClusterView {
   bool has_quotas = false;
   // The time that has counted against lapsed members. It stands still without a leader.
   Duration lapse_clock{};
+  SnapshotList snapshots{};
 
   // An incarnation that joined after this view counts as kActive, and a removed one as kRecovered.
   MemberState get_state(Incarnation incarnation) const {

@@ -20,7 +20,7 @@ Task<> update_damage_report(Runtime& runtime, Membership& membership, DamageRepo
     const Incarnation leader = membership.get_view().leader;
     const auto reply = co_await membership.call_member<proto::UpdateDamageReply>(leader, request);
     if (!reply.ok()) continue;
-    while (membership.get_view().epoch < reply->epoch()) co_await membership.get_view_condition().wait();
+    co_await membership.wait_for_epoch(reply->epoch());
     co_return;
   }
 }

@@ -44,6 +44,9 @@ class Membership {
   virtual const ClusterView& get_view() const = 0;
   // Notified after each change of the view.
   virtual Condition& get_view_condition() = 0;
+  Task<> wait_for_epoch(Epoch epoch) {
+    while (get_view().epoch < epoch) co_await get_view_condition().wait();
+  }
 
   // `listener` may be null. It is removed before `leave`.
   virtual void set_lease_listener(LeaseListener* listener) = 0;

@@ -33,6 +33,33 @@ DiskState decode_disk_state(const proto::ClusterDisk& message) {
           message.is_outage_planned()};
 }
 
+proto::ClusterSnapshots encode_snapshots(const SnapshotList& snapshots) {
+  proto::ClusterSnapshots message;
+  message.set_epoch(snapshots.epoch);
+  for (const Snapshot& snapshot : snapshots.entries) {
+    proto::ClusterSnapshots::Entry& entry = *message.add_entries();
+    entry.set_id(snapshot.id);
+    entry.set_name(snapshot.name);
+    entry.set_directory(snapshot.directory);
+    entry.set_state(static_cast<uint32_t>(snapshot.state));
+    entry.set_creation_time(snapshot.creation_time);
+    entry.set_request_id(snapshot.request_id);
+  }
+  return message;
+}
+
+Result<SnapshotList> decode_snapshots(const proto::ClusterSnapshots& message) {
+  SnapshotList snapshots{.epoch = message.epoch()};
+  for (const proto::ClusterSnapshots::Entry& entry : message.entries()) {
+    if (entry.state() >= kSnapshotStateNames.size())
+      return make_error(EINVAL, fmt::format("snapshot state {} is out of range", entry.state()));
+    snapshots.entries.push_back({entry.id(), entry.name(), entry.directory(),
+                                 static_cast<SnapshotState>(entry.state()), entry.creation_time(),
+                                 entry.request_id()});
+  }
+  return snapshots;
+}
+
 }  // namespace
 
 proto::ClusterMember encode_member(Incarnation incarnation, const Member& member) {
@@ -128,6 +155,7 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
   if (view.disk_table != base.disk_table) *delta.mutable_disk_table() = encode_disk_table(view.disk_table);
   if (view.damage != base.damage) *delta.mutable_damage() = encode_damage_report(view.damage);
   if (view.stamp != base.stamp) *delta.mutable_stamp() = block::encode_stamp(view.stamp);
+  if (view.snapshots != base.snapshots) *delta.mutable_snapshots() = encode_snapshots(view.snapshots);
   return delta;
 }
 
@@ -145,6 +173,7 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
     ASSIGN_OR_RETURN(Member member, decode_member(message));
     changed_members.emplace_back(message.incarnation(), std::move(member));
   }
+  ASSIGN_OR_RETURN(SnapshotList snapshots, decode_snapshots(delta.snapshots()));
   ASSIGN_OR_RETURN(DiskTable disk_table, decode_disk_table(delta.disk_table()));
   const size_t entry_count = (delta.has_disk_table() ? disk_table : view.disk_table).entries.size();
   if (entry_count > (delta.disks().empty() ? view.disks.size() : delta.disks_size())) {
@@ -159,6 +188,7 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   if (is_complete) view.members.clear();
   if (is_complete || delta.has_damage()) view.damage = decode_damage_report(delta.damage());
   if (is_complete || delta.has_stamp()) view.stamp = block::decode_stamp(delta.stamp());
+  if (is_complete || delta.has_snapshots()) view.snapshots = std::move(snapshots);
   view.epoch = delta.epoch();
   view.leader = delta.leader();
   view.has_quotas = delta.has_quotas();

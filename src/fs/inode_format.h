@@ -15,12 +15,16 @@ namespace gyrefs::fs {
 
 // The first byte of each key in an inode's object.
 enum class KeyPrefix : char {
+  kAttributeBirth = 'B',     // + name -> StoredVersion without a value
   kCookie = 'C',             // + cookie -> DirectoryRecord, in listing order
   kName = 'D',               // + name -> DirectoryRecord without the name
   kPendingFrees = 'F',       // + counter -> PendingFrees
+  kHeader = 'H',             // Only within the key of a version
   kMapping = 'M',            // + end offset -> FileMapping
   kPreallocation = 'P',      // + end offset -> FileMapping
+  kRegistration = 'R',       // + death + inode -> VersionRegistration, in the root directory
   kSender = 'S',             // + incarnation -> SenderState
+  kVersion = 'V',            // + key + 0 + death -> StoredVersion
   kExtendedAttribute = 'X',  // + name -> value
 };
 
@@ -55,6 +59,8 @@ Result<proto::Inode> parse_inode(std::string_view header);
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value);
 
 Attributes make_attributes(InodeId inode, const proto::Inode& record);
+// Returns true if the inode is deleted, but its object stays for its versions.
+inline bool is_retained(const proto::Inode& record) { return record.is_deleted() && record.has_versions(); }
 void set_permissions(proto::Inode& record, Permissions permissions);
 // Counts the blocks of kSeekBlockSize bytes that `range` overlaps.
 uint64_t count_touched_blocks(Range range);

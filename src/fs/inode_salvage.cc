@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/guard.h"
+#include "fs/snapshot/version_format.h"
 
 namespace gyrefs::fs {
 
@@ -45,6 +46,17 @@ void SalvagePlanner::add_entry(const std::string& key, const std::string& value)
         return;
       lost_keys_.push_back({key, key + '\0'});
       return erase_entry(key, "malformed sender state");
+    case KeyPrefix::kVersion:
+      if (parse_version(key, value).ok()) {
+        has_versions_ = true;
+        return;
+      }
+      lost_keys_.push_back({key, key + '\0'});
+      return erase_entry(key, "malformed version");
+    case KeyPrefix::kAttributeBirth:
+      if (parse_stored<proto::StoredVersion>(value).ok()) return;
+      lost_keys_.push_back({key, key + '\0'});
+      return erase_entry(key, "malformed birth of an extended attribute");
     default:
       return;
   }
@@ -167,6 +179,13 @@ SalvagePlan SalvagePlanner::finish_plan() && {
   }
   record.set_preallocated_bytes(preallocated_bytes_);
   plan_.has_lost_senders = has_lost_key(KeyPrefix::kSender);
+  if (has_versions_ && !record.has_versions() && lost_keys_.empty())
+    plan_.problems.emplace_back("it has versions, but has_versions is false");
+  record.set_has_versions(has_versions_);
+  // One index of a directory restores the other one with its births.
+  plan_.has_lost_snapshot_entries = record.is_damaged() || has_lost_key(KeyPrefix::kVersion) ||
+                                    has_lost_key(KeyPrefix::kAttributeBirth) ||
+                                    (S_ISREG(record.mode()) && has_lost_key(KeyPrefix::kMapping));
   if (!lost_keys_.empty()) record.set_is_salvaged(true);
   // Names must be creatable in the root directory, which nobody can replace.
   if (id_ == kRootInode || !(S_ISREG(record.mode()) || S_ISDIR(record.mode()))) record.clear_is_damaged();

@@ -22,6 +22,8 @@ struct SalvagePlan {
   // Of a directory, after the changes.
   std::vector<proto::DirectoryRecord> directory_entries;
   bool has_lost_senders = false;
+  // The state of the inode in the existing snapshots is not reliable.
+  bool has_lost_snapshot_entries = false;
 };
 
 // Derives a SalvagePlan from the readable entries of an inode. The plan never turns lost bytes into a hole:
@@ -54,6 +56,7 @@ class SalvagePlanner {
   uint64_t preallocated_end_ = 0;
   uint64_t touched_block_count_ = 0;
   uint64_t preallocated_bytes_ = 0;
+  bool has_versions_ = false;
   // The two indexes of a directory. Each record has its name.
   std::map<std::string, proto::DirectoryRecord> entry_by_name_;
   std::map<uint64_t, proto::DirectoryRecord> entry_by_cookie_;

@@ -1,5 +1,7 @@
 #include "fs/mapping.h"
 
+#include "base/guard.h"
+
 namespace gyrefs::fs {
 
 Mapping Mapping::make_inline(uint64_t offset, Buffer data) {
@@ -7,12 +9,17 @@ Mapping Mapping::make_inline(uint64_t offset, Buffer data) {
 }
 
 Mapping Mapping::parse(const proto::FileMapping& message) {
-  if (message.has_data()) return make_inline(message.offset(), Buffer::copy_from(message.data()));
+  if (message.has_data()) {
+    Mapping mapping = make_inline(message.offset(), Buffer::copy_from(message.data()));
+    mapping.birth = message.birth();
+    return mapping;
+  }
   return {.range = {message.offset(), message.offset() + message.length()},
           .kind = message.has_region() ? Kind::kExtent : Kind::kHole,
           .region = message.region(),
           .region_offset = message.region_offset(),
-          .padding = message.padding()};
+          .padding = message.padding(),
+          .birth = message.birth()};
 }
 
 void Mapping::serialize(proto::FileMapping& message) const {
@@ -33,7 +40,8 @@ Mapping Mapping::get_slice(Range part) const {
           .region = region,
           .region_offset = region_offset + skipped_bytes,
           .padding = part.end == range.end && !part.is_empty() ? padding : 0,
-          .data = kind == Kind::kInline ? data.get_slice(skipped_bytes, part.get_length()) : Buffer()};
+          .data = kind == Kind::kInline ? data.get_slice(skipped_bytes, part.get_length()) : Buffer(),
+          .birth = birth};
 }
 
 std::vector<Mapping> map_extents(uint64_t offset, const std::vector<space::Extent>& extents) {
@@ -65,17 +73,25 @@ void collect_extents(const proto::WriteRecord& record, std::vector<space::Extent
 }
 
 std::vector<Mapping> join_inline_runs(const std::vector<Mapping>& mappings) {
-  std::vector<std::pair<Range, BufferList>> runs;
+  struct Run {
+    Range range;
+    Epoch birth = 0;
+    BufferList buffers;
+  };
+  std::vector<Run> runs;
   for (const Mapping& mapping : mappings) {
     if (mapping.kind != Mapping::Kind::kInline) continue;
-    if (runs.empty() || runs.back().first.end != mapping.range.begin) runs.push_back({mapping.range, {}});
-    runs.back().first.end = mapping.range.end;
-    runs.back().second.push_back(mapping.data);
+    if (runs.empty() || runs.back().range.end != mapping.range.begin ||
+        (runs.back().birth != mapping.birth && GYREFS_GUARD(inline_run_birth)))
+      runs.push_back({mapping.range, mapping.birth, {}});
+    runs.back().range.end = mapping.range.end;
+    runs.back().buffers.push_back(mapping.data);
   }
   std::vector<Mapping> joined;
   joined.reserve(runs.size());
-  for (const auto& [range, buffers] : runs) {
+  for (const auto& [range, birth, buffers] : runs) {
     joined.push_back(Mapping::make_inline(range.begin, concatenate_buffers(buffers)));
+    joined.back().birth = birth;
   }
   return joined;
 }

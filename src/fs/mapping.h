@@ -43,6 +43,8 @@ struct Mapping {
   // See Extent::padding.
   uint64_t padding = 0;
   Buffer data;
+  // See FileMapping.birth. serialize omits it.
+  Epoch birth = 0;
 };
 
 using MappingMessages = google::protobuf::RepeatedPtrField<proto::FileMapping>;
@@ -53,7 +55,7 @@ void serialize_mappings(const std::vector<Mapping>& mappings, MappingMessages& m
 // Adds the extents that `messages` refer to.
 void collect_extents(const MappingMessages& messages, std::vector<space::Extent>& extents);
 void collect_extents(const proto::WriteRecord& record, std::vector<space::Extent>& extents);
-// Joins the adjacent inline mappings of the sorted `mappings`, and omits all others.
+// Joins the adjacent inline mappings of the sorted `mappings` that have equal births, and omits all others.
 std::vector<Mapping> join_inline_runs(const std::vector<Mapping>& mappings);
 
 // Disjoint mappings of one file.

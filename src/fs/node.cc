@@ -106,7 +106,7 @@ Task<> Node::run_incarnations() {
       const Environment environment = environment_.with_tasks(tasks);
       const auto membership =
           co_await cluster::join_cluster(environment, server_, name_, role_, lapse_ ? lapse_->session_id : 0);
-      const auto instance = std::make_unique<NodeInstance>(environment, *membership, server_);
+      const auto instance = std::make_unique<NodeInstance>(environment, *membership, server_, snapshot_ids_);
       const absl::Cleanup end_incarnation = [&] {
         last_request_lease_end_ =
             std::max(last_request_lease_end_, instance->get_context().request_leases.get_last_lease_end());

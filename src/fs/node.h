@@ -7,6 +7,7 @@
 #include "fs/change_outcome.h"
 #include "fs/file_system.h"
 #include "fs/silence_clock.h"
+#include "fs/snapshot/snapshot_ids.h"
 #include "rpc/rpc_server.h"
 
 namespace gyrefs::cluster {
@@ -148,6 +149,7 @@ class Node {
   NodeInstance* instance_ = nullptr;
   Incarnation session_ = kNoIncarnation;
   std::optional<Lapse> lapse_;
+  SnapshotIds snapshot_ids_;
   SilenceClock silence_clock_{environment_};
   // Oldest first.
   IntrusiveList<Call> calls_;

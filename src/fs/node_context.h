@@ -13,6 +13,8 @@ namespace gyrefs::fs {
 
 class HolderCalls;
 class QuotaClient;
+class SnapshotBrowser;
+class SnapshotGate;
 
 // The services of one incarnation on which the file system is built. Copied freely.
 struct NodeContext : Environment {
@@ -26,6 +28,8 @@ struct NodeContext : Environment {
   HolderCalls& holders;
   // Counts the bytes of Config::write_buffer_size.
   Semaphore& write_buffer_memory;
+  SnapshotGate& snapshot_gate;
+  SnapshotBrowser& snapshot_browser;
 
   // Fails once the deadline of Node::run has passed. A change needs ChangeAdmission before it takes effect.
   Task<Status> check_deadline() const {

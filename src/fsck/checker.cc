@@ -31,6 +31,7 @@ void list_damaged_files(const cluster::DamageReport& damage, Findings& findings)
     } else if (!inode.lost_ranges.is_empty()) {
       files.push_back({findings.get_path(id), Kind::kLostRanges, inode.lost_ranges.get_ranges()});
     }
+    if (inode.has_lost_versions) files.push_back({findings.get_path(id), Kind::kLostInSnapshot});
     if (!damage.are_all_inodes_suspect && damage.is_suspect(id, inode.record.content_epoch()))
       files.push_back({findings.get_path(id), Kind::kSuspect});
   }
@@ -55,6 +56,7 @@ class Checker {
     blocks_by_object.try_emplace(kRegionTableObject);
     co_await visit_concurrently(blocks_by_object, kConcurrentObjectCount, &Checker::check_object);
     check_namespace(findings_);
+    inodes_.check_registry();
     co_await check_space();
     co_await check_logs();
     // The repair of an inode changes its charge.
@@ -71,9 +73,10 @@ class Checker {
     }
     if (!view_.damage.is_empty()) add_problems(view_.damage.list_problems());
     list_damaged_files(view_.damage, findings_);
-    findings_.report.inode_count = findings_.inodes.size();
-    for (const auto& [id, inode] : findings_.inodes)
+    for (const auto& [id, inode] : findings_.inodes) {
+      findings_.report.inode_count += fs::is_retained(inode.record) ? 0 : 1;
       findings_.report.data_bytes += inode.record.allocated_bytes();
+    }
     co_return std::move(findings_);
   }
 
@@ -118,6 +121,7 @@ class Checker {
         if (are_disks_up) stall_reporter.record_backlog(status.repair_backlog_bytes());
         continue;
       }
+      if (!std::ranges::all_of(view_.snapshots.entries, &cluster::Snapshot::is_ready)) continue;
       if (are_disks_up && co_await is_moving_shards()) continue;
       if ((co_await space_.call_once<proto::QuiesceReply>(proto::QuiesceRequest())).ok()) co_return Status();
     }
@@ -239,7 +243,7 @@ class Checker {
   block::BlockClient sectors_{context_, context_.membership.get_rpc_client()};
   std::set<RegionId>& verified_regions_;
   Findings findings_;
-  InodeChecker inodes_{findings_};
+  InodeChecker inodes_{findings_, view_.snapshots};
   space::RegionTableContents table_;
   RegionBytes unreadable_bytes_;
   RegionBytes lost_row_bytes_;

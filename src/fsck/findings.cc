@@ -9,6 +9,7 @@ std::string DamagedFile::describe() const {
   if (kind == Kind::kLostContents) return path + ": the contents are lost or incomplete";
   if (kind == Kind::kLostInode) return path + ": the inode is lost";
   if (kind == Kind::kSuspect) return path + ": the last changes may be lost";
+  if (kind == Kind::kLostInSnapshot) return path + ": data in a snapshot is lost";
   std::string text = path + ": lost bytes";
   for (const Range& range : ranges) text += fmt::format(" [{}, {})", range.begin, range.end);
   return text;

@@ -6,6 +6,7 @@
 #include "base/range_set.h"
 #include "block/versioned_store.h"
 #include "fs/inode_format.h"
+#include "fs/snapshot/version_format.h"
 #include "fsck/fsck.h"
 #include "storage/usage_table.h"
 
@@ -20,6 +21,8 @@ struct CheckedInode {
   std::set<RegionId> regions;
   // The file ranges that cannot be read.
   RangeSet lost_ranges;
+  // A snapshot cannot read all of it.
+  bool has_lost_versions = false;
   // The first directory entry that leads to it, if it is reachable.
   InodeId directory = 0;
   std::string name;
@@ -37,6 +40,12 @@ struct DamagedExtents {
   RangeSet unprotected_ranges;
   // The region table keeps no space free for them.
   RangeSet lost_preallocations;
+};
+
+struct DamagedVersion {
+  InodeId inode = 0;
+  fs::Version version;
+  DamagedExtents damage;
 };
 
 // The result of one check: the report, and for each problem what a repair has to change.
@@ -64,10 +73,12 @@ struct Findings {
   // Attributes: the right link count of each inode that has a wrong count or parent, or a salvage mark.
   std::map<InodeId, uint32_t> link_counts;
   std::set<InodeId> unfinished_inodes;
+  std::vector<proto::VersionRegistration> missing_registrations;
 
   // Space.
   RegionBytes leaked_bytes;
   std::map<InodeId, DamagedExtents> damaged_extents;
+  std::vector<DamagedVersion> damaged_versions;
   std::set<RegionId> regions_with_invalid_sectors;
 
   // What the usage of each account lacks.

@@ -20,6 +20,8 @@ struct DamagedFile {
     kLostInode,
     // A lost log may have held changes of the file.
     kSuspect,
+    // Reads of the file in a snapshot give EIO.
+    kLostInSnapshot,
   };
 
   std::string describe() const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "fs/inode_salvage.h"
+#include "fs/snapshot/snapshot_coverage.h"
 
 namespace gyrefs::fsck {
 namespace {
@@ -21,6 +22,24 @@ std::vector<proto::FileMapping> list_extent_mappings(const storage::ObjectInspec
     if (mapping.ok() && mapping->has_region()) mappings.push_back(*std::move(mapping));
   }
   return mappings;
+}
+
+// Returns the valid ones.
+std::vector<fs::Version> list_versions(const storage::ObjectInspection& object) {
+  std::vector<fs::Version> versions;
+  for (const storage::ObjectEntry& entry : object.entries) {
+    if (!has_prefix(entry, fs::KeyPrefix::kVersion)) continue;
+    if (auto version = fs::parse_version(entry.key, entry.value); version.ok())
+      versions.push_back(*std::move(version));
+  }
+  return versions;
+}
+
+// Returns nullopt unless `version` is a mapping that names a region.
+std::optional<proto::FileMapping> find_version_extent(const fs::Version& version) {
+  if (!version.is_mapping()) return std::nullopt;
+  proto::FileMapping mapping = fs::parse_block_map_entry(version.key, version.value).value();
+  return mapping.has_region() ? std::optional(std::move(mapping)) : std::nullopt;
 }
 
 Range get_region_bytes(const proto::FileMapping& mapping) {
@@ -46,6 +65,13 @@ void add_padding_owner(const proto::FileMapping& mapping, const RegionBytes& byt
   if (region == bytes.end() || padding.is_empty() || !region->second.overlaps(padding)) return;
   const uint64_t end = mapping.offset() + mapping.length();
   file_ranges.insert({end - 1, end});
+}
+
+void add_damaged_ranges(const proto::FileMapping& mapping, const RegionBytes& unreadable_bytes,
+                        const RegionBytes& unprotected_bytes, DamagedExtents& damage) {
+  add_file_ranges(mapping, unreadable_bytes, damage.unreadable_ranges);
+  add_file_ranges(mapping, unprotected_bytes, damage.unprotected_ranges);
+  add_padding_owner(mapping, unprotected_bytes, damage.unprotected_ranges);
 }
 
 RegionBytes subtract_bytes(RegionBytes minuend, const RegionBytes& subtrahend) {
@@ -74,7 +100,8 @@ void InodeChecker::add_inode(InodeId id, const storage::ObjectInspection& object
   const bool has_pending_frees = std::ranges::any_of(object.entries, [](const storage::ObjectEntry& entry) {
     return has_prefix(entry, fs::KeyPrefix::kPendingFrees);
   });
-  if (plan.record.is_deleted() || plan.record.is_truncating() || has_pending_frees) {
+  if ((plan.record.is_deleted() && !fs::is_retained(plan.record)) || plan.record.is_truncating() ||
+      has_pending_frees) {
     findings_.add_problem(id, "an unfinished deletion, truncation or free");
     findings_.unfinished_inodes.insert(id);
   }
@@ -86,6 +113,39 @@ void InodeChecker::add_inode(InodeId id, const storage::ObjectInspection& object
   for (const fs::KeyPrefix prefix : {fs::KeyPrefix::kMapping, fs::KeyPrefix::kPreallocation}) {
     for (const proto::FileMapping& mapping : list_extent_mappings(object, prefix))
       add_extent(id, inode, mapping);
+  }
+  add_versions(id, inode, object);
+}
+
+void InodeChecker::add_versions(InodeId id, CheckedInode& inode, const storage::ObjectInspection& object) {
+  for (const storage::ObjectEntry& entry : object.entries) {
+    if (id == kRootInode && has_prefix(entry, fs::KeyPrefix::kRegistration))
+      registration_keys_.insert(entry.key);
+  }
+  const proto::Inode& record = inode.record;
+  const auto project_coverage = fs::SnapshotCoverage::select_for_project(snapshots_, record.project());
+  inode.has_lost_versions =
+      !project_coverage.ids.empty() && project_coverage.ids.front() <= record.snapshot_loss_epoch();
+  const auto coverage = fs::SnapshotCoverage::select_for_inode(snapshots_, record);
+  for (const fs::Version& version : list_versions(object)) {
+    if (const auto mapping = find_version_extent(version)) {
+      inode.has_lost_versions |= mapping->region() == space::kLostRegion;
+      if (mapping->region() != space::kLostRegion) add_extent(id, inode, *mapping);
+    }
+    if (!coverage.covers_version(version.birth, version.death)) {
+      if (findings_.unfinished_inodes.insert(id).second)
+        findings_.add_problem(id, "it has versions that no snapshot contains");
+    } else if (version.is_header()) {
+      header_versions_.push_back(fs::make_registration(id, record.project(), version));
+    }
+  }
+}
+
+void InodeChecker::check_registry() {
+  for (const proto::VersionRegistration& registration : header_versions_) {
+    if (registration_keys_.contains(fs::make_registration_key(registration))) continue;
+    findings_.add_problem(registration.inode(), "the registry lacks one of its versions");
+    findings_.missing_registrations.push_back(registration);
   }
 }
 
@@ -122,14 +182,19 @@ RegionBytes InodeChecker::check_allocation(const RegionBytes& live_bytes) {
 void InodeChecker::find_damaged_extents(InodeId id, const storage::ObjectInspection& object,
                                         const RegionBytes& unreadable_bytes,
                                         const RegionBytes& unprotected_bytes) {
+  for (fs::Version& version : list_versions(object)) {
+    DamagedExtents damage;
+    if (const auto mapping = find_version_extent(version))
+      add_damaged_ranges(*mapping, unreadable_bytes, unprotected_bytes, damage);
+    findings_.inodes.at(id).has_lost_versions |= !damage.unreadable_ranges.is_empty();
+    if (!damage.unreadable_ranges.is_empty() || !damage.unprotected_ranges.is_empty())
+      findings_.damaged_versions.push_back({id, std::move(version), std::move(damage)});
+  }
   DamagedExtents damage;
   for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kPreallocation))
     add_file_ranges(mapping, unreadable_bytes, damage.lost_preallocations);
-  for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping)) {
-    add_file_ranges(mapping, unreadable_bytes, damage.unreadable_ranges);
-    add_file_ranges(mapping, unprotected_bytes, damage.unprotected_ranges);
-    add_padding_owner(mapping, unprotected_bytes, damage.unprotected_ranges);
-  }
+  for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping))
+    add_damaged_ranges(mapping, unreadable_bytes, unprotected_bytes, damage);
   for (const Range& range : damage.unreadable_ranges.get_ranges()) {
     findings_.inodes.at(id).lost_ranges.insert(range);
     damage.unprotected_ranges.erase(range);

@@ -45,7 +45,8 @@ class NamespaceChecker {
       }
     }
     for (const auto& [id, inode] : inodes_) {
-      if (!link_counts_.contains(id) && findings_.unfinished_inodes.insert(id).second)
+      if (!link_counts_.contains(id) && !fs::is_retained(inode.record) &&
+          findings_.unfinished_inodes.insert(id).second)
         findings_.add_problem(id, "unreachable from the root, and without a link");
     }
   }

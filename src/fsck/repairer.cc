@@ -10,7 +10,9 @@
 #include "fs/metanode/directory.h"
 #include "fs/metanode/preallocation_map.h"
 #include "fs/quota/quota_client.h"
+#include "fs/snapshot/version_registry.h"
 #include "fsck/checker.h"
+#include "fsck/version_repairer.h"
 #include "proto/cluster.pb.h"
 #include "runtime/combinators.h"
 #include "space/space_client.h"
@@ -67,7 +69,7 @@ class Repairer {
     }
     if (findings_.is_catalog_damaged) {
       log_step("Rewriting the catalog");
-      CO_RETURN_IF_ERROR(co_await fs::call_quota_manager<proto::RewriteCatalogReply>(
+      CO_RETURN_IF_ERROR(co_await fs::call_leader_service<proto::RewriteCatalogReply>(
           context_, proto::RewriteCatalogRequest()));
     }
     co_return Status();
@@ -175,13 +177,19 @@ class Repairer {
   Task<Status> finish_cleanups() {
     for (const InodeId id : findings_.unfinished_inodes) {
       const proto::Inode& record = findings_.inodes.at(id).record;
-      if (record.link_count() == 0 || record.is_deleted()) {
+      if ((record.link_count() == 0 || record.is_deleted()) && !fs::is_retained(record)) {
         log_step("Deleting the unlinked inode {}, of {} bytes", id, record.size());
       } else {
         log_step("Freeing the overwritten or truncated extents of {}", findings_.get_path(id));
       }
     }
     co_await node_.get_cleaner().adopt(findings_.unfinished_inodes);
+    for (const proto::VersionRegistration& registration : findings_.missing_registrations) {
+      log_step("Registering a version of {}", findings_.get_path(registration.inode()));
+      proto::UpdateRegistryRequest request;
+      *request.add_additions() = registration;
+      CO_RETURN_IF_ERROR(co_await fs::send_registry_update(context_, node_.get_inodes(), std::move(request)));
+    }
     co_return Status();
   }
 
@@ -199,7 +207,23 @@ class Repairer {
       for (const Range& range : damage.lost_preallocations.get_ranges())
         CO_RETURN_IF_ERROR(co_await end_preallocation(id, range));
     }
+    for (const auto& [id, version, damage] : findings_.damaged_versions) {
+      if (damage.unreadable_ranges.is_empty()) continue;
+      log_step("Marking {} bytes of {} in a snapshot as lost", damage.unreadable_ranges.get_total_length(),
+               findings_.get_path(id));
+      CO_RETURN_IF_ERROR(
+          co_await replace_version_ranges(node_, id, version, damage.unreadable_ranges.get_ranges()));
+    }
     if (has_changes_) co_return Status();
+    for (const auto& [id, version, damage] : findings_.damaged_versions) {
+      log_step("Copying {} bytes of {} in a snapshot out of rows that cannot be repaired",
+               damage.unprotected_ranges.get_total_length(), findings_.get_path(id));
+      const auto read_extent = [this](space::Extent extent) {
+        return read_for_copy([this, extent] { return context_.extents.read(extent); });
+      };
+      CO_RETURN_IF_ERROR(co_await replace_version_ranges(
+          node_, id, version, damage.unprotected_ranges.get_ranges(), read_extent));
+    }
     for (const auto& [id, damage] : findings_.damaged_extents) {
       for (const Range& range : damage.unprotected_ranges.get_ranges()) {
         CO_RETURN_IF_ERROR(co_await (findings_.inodes.at(id).record.is_damaged() ? mark_range_lost(id, range)
@@ -243,10 +267,10 @@ class Repairer {
   }
 
   // Fails if the bytes may be only on a disk that is down. To mark them as lost would be final.
-  Task<Result<BufferList>> read_for_copy(fs::FileHandle file, uint64_t offset, uint64_t size) {
+  Task<Result<BufferList>> read_for_copy(std::function<Task<Result<BufferList>>()> read_data) {
     const Duration timeout = LeaseTiming(context_.config).base_period * 10;
     while (true) {
-      auto data = co_await run_with_timeout(context_.runtime, timeout, node_.read(file, offset, size));
+      auto data = co_await run_with_timeout(context_.runtime, timeout, read_data());
       if (data) co_return *std::move(data);
       if (!cluster::find_failed_groups(context_.membership.get_view()).empty()) break;
     }
@@ -260,9 +284,10 @@ class Repairer {
              findings_.get_path(id));
     CO_ASSIGN_OR_RETURN(const fs::FileHandle file, co_await node_.open(id, fs::OpenMode::kUnreadable));
     for (; !range.is_empty(); range.begin += kMaxCopySize) {
-      CO_ASSIGN_OR_RETURN(
-          const BufferList data,
-          co_await read_for_copy(file, range.begin, std::min(range.get_length(), kMaxCopySize)));
+      const auto read_data = [&] {
+        return node_.read(file, range.begin, std::min(range.get_length(), kMaxCopySize));
+      };
+      CO_ASSIGN_OR_RETURN(const BufferList data, co_await read_for_copy(read_data));
       const Buffer contents = concatenate_buffers(data);
       Status status = co_await node_.write(file, range.begin, contents, fs::WriteMode::kRelocate, {});
       if (has_error(status, ENOSPC)) status = co_await store_inline_data(id, range.begin, contents);

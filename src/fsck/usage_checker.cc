@@ -10,7 +10,7 @@ Task<Status> check_usage(const fs::NodeContext& context, Findings& findings) {
   proto::QuotaReportRequest request;
   request.set_max_count(UINT32_MAX);
   CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await fs::call_quota_manager<proto::QuotaReportReply>(context, request));
+                      co_await fs::call_leader_service<proto::QuotaReportReply>(context, request));
   fs::UsageTable charges;
   for (const auto& [id, inode] : findings.inodes)
     fs::InodeAccounts::from_record(inode.record).add_usage(fs::get_charge(inode.record), charges);

@@ -4,6 +4,7 @@
 
 #include "fs/node.h"
 #include "manager/recovery.h"
+#include "manager/snapshot_manager.h"
 #include "proto/manager.pb.h"
 #include "space/server/space_manager.h"
 #include "token/token_server.h"
@@ -87,6 +88,7 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
   const Recovery recovery(node, manager, quotas);
   co_await wait_for_predecessors(membership, cluster::MemberState::kMetadataReplayed);
   quotas.start();
+  const SnapshotManager snapshots(context, server, node.get_inodes(), manager);
   const Environment& environment = context;
   const auto space_manager =
       co_await space::SpaceManager::open(environment, membership, server, node.get_objects());

@@ -99,6 +99,9 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_flag("--quotas", options.has_quotas, "Add writes and creations at the limits of quotas");
   app.add_option("--quota-nodes", options.quota_node_count, "Let this many nodes fill one quota instead");
   app.add_flag("--buffered", options.has_buffered_files, "Add buffered files; with --no-faults, buffer all");
+  app.add_flag("--snapshots", options.has_snapshots, "Create, read and delete snapshots");
+  app.add_option("--snapshot-nodes", options.snapshot_node_count,
+                 "Take snapshots while this many nodes write instead");
   app.add_flag("--lapses", options.has_lapses, "End more leases, and let their nodes resume");
   app.add_option("--fill-nodes", options.fill_node_count,
                  "Let this many nodes fill the metadata areas at once instead");

@@ -46,7 +46,8 @@ class MetadataWorkload final : public Workload {
     for (uint64_t number = 1; number <= file_count_; ++number) {
       const Status status = co_await client.call(
           [&](fs::FileSystem& fs) { return fs.unlink(directory_, std::to_string(number)); });
-      if (has_error(status, ENOSPC)) client.report_violation("a removal has failed with ENOSPC");
+      if (has_error(status, ENOSPC) && !client.has_snapshots)
+        client.report_violation("a removal has failed with ENOSPC");
     }
   }
 
@@ -96,7 +97,8 @@ class MetadataWorkload final : public Workload {
     const Status status = co_await client.call([&](fs::FileSystem& fs) -> Task<Status> {
       co_return (co_await fs.set_attributes(file.inode, {.size = file.records.size() * kStride})).status();
     });
-    if (has_error(status, ENOSPC)) client.report_violation("a truncation has failed with ENOSPC");
+    if (has_error(status, ENOSPC) && !client.has_snapshots)
+      client.report_violation("a truncation has failed with ENOSPC");
     co_return status;
   }
 

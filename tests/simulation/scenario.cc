@@ -37,6 +37,7 @@ class Scenario {
     for (int count = 0; options_.has_buffered_files && count < 2; ++count)
       workloads_.push_back(
           make_buffered_workload(simulator_, fmt::format("buffered-{}", count), options_.has_quotas));
+    if (options_.has_snapshots) workloads_.push_back(make_snapshot_workload(simulator_));
     if (options_.has_idle_lock_holders) workloads_.push_back(make_lock_workload("idle-locks", 32, 50ms));
     for (int count = 0; options_.fills_metadata && count < 2; ++count)
       workloads_.push_back(make_metadata_workload(fmt::format("metadata-{}", count)));
@@ -247,6 +248,7 @@ class Scenario {
                          {},
                          {}});
     }
+    for (Client& client : clients) client.has_snapshots = options_.has_snapshots;
     if (phase_ == Phase::kSetUp && &process == nodes_.front()) {
       if (options_.has_buffered_files && !options_.has_faults) {
         const auto attributes = co_await clients.front().call(
@@ -371,6 +373,7 @@ ScenarioResult collect_result(Simulator& simulator, std::vector<std::string> vio
 
 ScenarioResult run_scenario(const ScenarioOptions& options) {
   if (options.quota_node_count > 0) return run_quota_scenario(options);
+  if (options.snapshot_node_count > 0) return run_snapshot_scenario(options);
   if (options.fill_node_count > 0) return run_fill_scenario(options);
   return options.forecast_node_count > 0 ? run_forecast_scenario(options) : Scenario(options).run();
 }

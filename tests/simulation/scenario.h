@@ -30,7 +30,9 @@ struct ScenarioOptions {
   bool has_quotas = false;
   // Adds a workload for buffered files. Without faults, the files of all workloads are buffered.
   bool has_buffered_files = false;
+  bool has_snapshots = false;
   size_t quota_node_count = 0;
+  size_t snapshot_node_count = 0;
   size_t forecast_node_count = 0;
   size_t fill_node_count = 0;
 };
@@ -56,6 +58,10 @@ ScenarioResult run_forecast_scenario(const ScenarioOptions& options);
 // The scenario for a positive quota_node_count: all nodes write one file until EDQUOT, while a tenth of them
 // and the leader crash. The usage must then be within one write below the limit.
 ScenarioResult run_quota_scenario(const ScenarioOptions& options);
+
+// The scenario for a positive snapshot_node_count: snapshots during interleaved writes and appends from every
+// node. Each must be one instant, and no call may take over 1 s.
+ScenarioResult run_snapshot_scenario(const ScenarioOptions& options);
 
 // The scenario for a positive fill_node_count: all nodes add metadata at once until ENOSPC, while a block
 // server and a tenth of them crash. They then verify and remove their files, which must make space.

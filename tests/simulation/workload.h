@@ -91,6 +91,8 @@ struct Client {
   // Runs when a call returns anything but EIO.
   std::function<void()> on_call_result = nullptr;
   bool has_short_timeouts = false;
+  // The removal or truncation of a file in a snapshot may fail with ENOSPC.
+  bool has_snapshots = false;
 };
 
 // Random operations on one part of the file system, and the check of their results.
@@ -136,6 +138,8 @@ std::unique_ptr<Workload> make_metadata_workload(std::string name);
 std::unique_ptr<Workload> make_buffered_workload(Simulator& simulator, std::string name, bool has_quota);
 // Creations, writes and removals at the hard limits of a user and a project.
 std::unique_ptr<Workload> make_quota_workload();
+// Changes of small trees, and snapshots of them, each of which must be one instant of the history.
+std::unique_ptr<Workload> make_snapshot_workload(Simulator& simulator);
 // Byte-range locks, checked for mutual exclusion, also across their reclaim after an expulsion. Each starts
 // below `offset_count`, and is held for less than 100 times `hold_unit`.
 std::unique_ptr<Workload> make_lock_workload(std::string name, uint64_t offset_count, Duration hold_unit);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "fs/client/file_reader.h"
+#include "fs/snapshot/snapshot_gate.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -43,6 +44,7 @@ Task<Result<std::optional<uint64_t>>> BufferedWriter::try_to_buffer(InodeReferen
 
   const std::shared_ptr<BufferedBatch> batch = co_await buffer_.reserve_batch(inode->id, std::move(data));
   if (batch == nullptr) co_return std::nullopt;
+  SnapshotGate::Pass pass = co_await context_.snapshot_gate.acquire_pass();
   std::optional<CoveredRange> covered = co_await pin_and_cover(inode, offset, size);
   const Status status = covered ? co_await admission_.admit_write(inode, checked_mode) : Status();
   if (!covered || !status.ok() || !state.writable.contains(covered->range)) {
@@ -61,6 +63,7 @@ Task<Result<std::optional<uint64_t>>> BufferedWriter::try_to_buffer(InodeReferen
   }
   const FileTime time = inode->publication.allocate_time(ClockReading::read(context_));
   buffer_.add_write(inode, batch, begin, time);
+  pass.reset();
   context_.count_event("write_count");
   CO_RETURN_IF_ERROR(co_await publish_write(inode, *std::move(covered), time, /*is_append=*/!offset));
   co_return begin;

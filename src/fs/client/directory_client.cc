@@ -3,19 +3,17 @@
 #include <sys/stat.h>
 
 #include "fs/client/metanode_client.h"
+#include "fs/snapshot/snapshot_gate.h"
 
 namespace gyrefs::fs {
-namespace {
 
-Status check_name(const std::string& name) {
+Status check_entry_name(const std::string& name) {
   if (name.size() > kMaxNameLength) return make_error(ENAMETOOLONG);
   const bool is_reserved = name.empty() || name == "." || name == "..";
   if (is_reserved || name.find_first_of(std::string_view("/\0", 2)) != std::string::npos)
     return make_error(EINVAL);
   return {};
 }
-
-}  // namespace
 
 Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string name, NewInode properties,
                                                  Credentials caller) {
@@ -69,7 +67,7 @@ Task<Status> DirectoryClient::remove(InodeId directory, std::string name, bool i
 Task<Status> DirectoryClient::rename(InodeId source_directory, std::string source_name,
                                      InodeId target_directory, std::string target_name, RenameMode mode,
                                      Credentials caller) {
-  CO_RETURN_IF_ERROR(check_name(target_name));
+  CO_RETURN_IF_ERROR(check_entry_name(target_name));
   proto::DirectoryChangeRequest request;
   request.mutable_rename()->set_target_directory(target_directory);
   request.mutable_rename()->set_target_name(target_name);
@@ -83,7 +81,10 @@ Task<Status> DirectoryClient::rename(InodeId source_directory, std::string sourc
 Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId directory, std::string name,
                                                                        proto::DirectoryChangeRequest request,
                                                                        Credentials caller) {
-  if (!request.create().is_unnamed()) CO_RETURN_IF_ERROR(check_name(name));
+  if (!request.create().is_unnamed()) CO_RETURN_IF_ERROR(check_entry_name(name));
+  if (is_snapshot_inode(directory) || is_snapshot_inode(request.rename().target_directory()))
+    co_return make_error(EROFS);
+  if (is_snapshot_inode(request.link().inode())) co_return make_error(EXDEV);
   ChangeOutcome* const outcome = co_await GetChangeOutcome();
   if (take_applied_change(outcome) != nullptr) {
     proto::DirectoryChangeReply reply;
@@ -97,6 +98,7 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
     caller.movable_directories.emplace();
   const InodeReference inode = inodes_.get(directory);
   const Mutex::Permit lock = co_await inode->requests.mutex.acquire();
+  const SnapshotGate::Pass pass = co_await context_.snapshot_gate.acquire_pass();
   // The directory stores the result for a retry, so it must outlast its removal by another node.
   const token::TokenPin open_pin =
       co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kOpen), token::TokenMode::kRead);

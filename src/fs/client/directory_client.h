@@ -5,6 +5,9 @@
 
 namespace gyrefs::fs {
 
+// Fails with ENAMETOOLONG or EINVAL unless a directory can have an entry `name`.
+Status check_entry_name(const std::string& name);
+
 // Sends directory changes to the directory's metanode, so that nodes that share a directory share its group
 // commit and move no token. The arguments are those of FileSystem.
 class DirectoryClient {

@@ -1,6 +1,7 @@
 #include "fs/client/file_claims.h"
 
 #include "fs/client/holder_calls.h"
+#include "fs/snapshot/snapshot_ids.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fs {
@@ -60,6 +61,7 @@ Task<Result<bool>> may_have_writer(NodeContext context, InodeId inode) {
 }
 
 Task<Result<FileClaim>> claim_file(NodeContext context, InodeReference inode, FileUse use) {
+  if (use == FileUse::kWrite && is_snapshot_inode(inode->id)) co_return make_error(EROFS);
   ClaimState& state = inode->get_claim_state(use);
   const token::TokenKey key = get_claim_key(inode->id, use);
   const Mutex::Permit lock = co_await state.mutex.acquire();

@@ -2,6 +2,7 @@
 
 #include "base/range_set.h"
 #include "fs/client/inode_cache.h"
+#include "fs/snapshot/snapshot_browser.h"
 #include "runtime/backoff.h"
 
 namespace gyrefs::fs {
@@ -39,6 +40,8 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
 
 template <typename Reply, typename Request>
 Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode, Request request) {
+  if (is_snapshot_inode(inode.id))
+    return context.snapshot_browser.answer_request<Reply>(inode.id, std::move(request));
   return call_metanode<Reply>(context, inode, std::move(request), [](Request&, bool) {});
 }
 

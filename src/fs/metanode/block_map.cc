@@ -2,12 +2,12 @@
 
 #include "base/range_set.h"
 #include "fs/metanode/preallocation_map.h"
+#include "fs/snapshot/version_writer.h"
 
 namespace gyrefs::fs {
 namespace {
 
 constexpr uint64_t kMaxInlineEntrySize = 4 * kKiB;
-constexpr size_t kTruncationStepCount = 2048;
 constexpr int kMaxFreesPerEntry = 256;
 
 std::string make_mapping_key(uint64_t end) { return make_key(KeyPrefix::kMapping, end); }
@@ -24,6 +24,7 @@ void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<M
     message.Clear();
     mapping.serialize(message);
     message.clear_offset();
+    message.set_birth(mapping.birth);
     message.SerializeToString(&value);
     change.transaction.put(*inode.object, make_mapping_key(mapping.range.end), value);
     allocated_bytes += mapping.range.get_length();
@@ -55,6 +56,7 @@ void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_ma
   std::vector<Mapping> displaced;
   for (Mapping& mapping : mappings) old_mappings.overwrite(std::move(mapping), &displaced);
   store_mappings(inode, change, old_mappings.get_mappings());
+  preserve_mappings(inode, change, displaced);
   add_pending_frees(inode, change, displaced);
 }
 
@@ -141,6 +143,7 @@ Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::v
     CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, preallocations, max_count));
   }
   std::erase_if(mappings, [](const Mapping& mapping) { return mapping.range.is_empty(); });
+  for (Mapping& mapping : mappings) mapping.birth = inode.snapshots.epoch;
   std::vector<std::pair<Range, size_t>> order;
   order.reserve(mappings.size());
   for (const Mapping& mapping : mappings) order.emplace_back(mapping.range, order.size());
@@ -179,15 +182,24 @@ Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::v
 Task<Result<bool>> remove_overwritten_entries(LockedInode& inode, InodeChange& change,
                                               const std::vector<Mapping>& mappings,
                                               std::vector<Mapping> preallocations) {
+  const size_t step_count = get_removal_step_count(inode);
   add_ended_preallocations(mappings, preallocations);
   CO_ASSIGN_OR_RETURN(const auto old_preallocations,
-                      co_await read_overlapping_entries(inode, merge_ranges(preallocations),
-                                                        kTruncationStepCount, KeyPrefix::kPreallocation));
+                      co_await read_overlapping_entries(inode, merge_ranges(preallocations), step_count,
+                                                        KeyPrefix::kPreallocation));
   CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, old_preallocations.holes));
-  CO_ASSIGN_OR_RETURN(auto old, co_await read_overlapping_entries(inode, merge_ranges(mappings),
-                                                                  kTruncationStepCount, KeyPrefix::kMapping));
+  CO_ASSIGN_OR_RETURN(auto old, co_await read_overlapping_entries(inode, merge_ranges(mappings), step_count,
+                                                                  KeyPrefix::kMapping));
   replace_mappings(inode, change, std::move(old.entries), std::move(old.holes));
   co_return old.is_complete&& old_preallocations.is_complete;
+}
+
+void add_pending_entry(LockedInode& inode, InodeChange& change, const proto::PendingFrees& entry) {
+  inode.record.set_entry_counter(inode.record.entry_counter() + 1);
+  change.transaction.put(*inode.object, make_key(KeyPrefix::kPendingFrees, inode.record.entry_counter()),
+                         entry.SerializeAsString());
+  change.update(inode);
+  change.cleanup_inodes.insert(inode.get_id());
 }
 
 void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings) {
@@ -198,24 +210,18 @@ void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vecto
     mapping.range = {0, mapping.range.get_length()};
     mapping.serialize(*entries.back().add_extents());
   }
-  for (const proto::PendingFrees& entry : entries) {
-    inode.record.set_entry_counter(inode.record.entry_counter() + 1);
-    change.transaction.put(*inode.object, make_key(KeyPrefix::kPendingFrees, inode.record.entry_counter()),
-                           entry.SerializeAsString());
-    change.update(inode);
-    change.cleanup_inodes.insert(inode.get_id());
-  }
+  for (const proto::PendingFrees& entry : entries) add_pending_entry(inode, change, entry);
 }
 
 Task<Status> continue_truncation(LockedInode& inode, InodeChange& change) {
+  const size_t step_count = get_removal_step_count(inode);
   const Range removed{inode.record.size(), kInfinity};
-  CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, removed, kTruncationStepCount));
-  bool has_remainder = overlapping.size() == kTruncationStepCount;
+  CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, removed, step_count));
+  bool has_remainder = overlapping.size() == step_count;
   if (inode.record.preallocated_bytes() > 0) {
-    CO_ASSIGN_OR_RETURN(
-        const auto preallocations,
-        co_await read_block_map(inode, removed, kTruncationStepCount, KeyPrefix::kPreallocation));
-    const bool is_last_step = preallocations.size() < kTruncationStepCount;
+    CO_ASSIGN_OR_RETURN(const auto preallocations,
+                        co_await read_block_map(inode, removed, step_count, KeyPrefix::kPreallocation));
+    const bool is_last_step = preallocations.size() < step_count;
     const Range step{removed.begin, is_last_step ? kInfinity : preallocations.back().range.end};
     CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, {{.range = step}}));
     has_remainder |= !is_last_step;

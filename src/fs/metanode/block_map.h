@@ -8,6 +8,14 @@
 // edits.
 namespace gyrefs::fs {
 
+constexpr size_t kMaxMapReplyCount = 256;
+
+// Returns how many stored entries one step of a large change removes. A version is logged with its inline
+// data.
+inline size_t get_removal_step_count(const LockedInode& inode) {
+  return inode.snapshots.ids.empty() ? 2048 : 128;
+}
+
 // The stored entries of a few ranges.
 struct OverlappingEntries {
   MappingSet entries;
@@ -28,7 +36,7 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
                                                   KeyPrefix prefix = KeyPrefix::kMapping);
 
 // Stores `preallocations` and then `mappings`, which end the preallocation of their ranges, in order.
-// The extents that lose their reference become pending frees in the same change. Fails with E2BIG if that
+// What they replace becomes a version or a pending free in the same change. Fails with E2BIG if that
 // would replace more than `max_count` stored entries of one kind. `change` and `inode` are then unusable.
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
                                  std::vector<Mapping> preallocations = {}, size_t max_count = SIZE_MAX);
@@ -38,6 +46,8 @@ Task<Result<bool>> remove_overwritten_entries(LockedInode& inode, InodeChange& c
                                               const std::vector<Mapping>& mappings,
                                               std::vector<Mapping> preallocations);
 
+// Stores `entry` for the cleaner.
+void add_pending_entry(LockedInode& inode, InodeChange& change, const proto::PendingFrees& entry);
 // Records the extents of `mappings` as pending frees.
 void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings);
 

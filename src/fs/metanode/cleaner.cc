@@ -4,6 +4,9 @@
 
 #include "base/invariant.h"
 #include "fs/client/metanode_client.h"
+#include "fs/metanode/block_map.h"
+#include "fs/snapshot/version_purger.h"
+#include "fs/snapshot/version_registry.h"
 #include "space/extent_set.h"
 
 namespace gyrefs::fs {
@@ -113,6 +116,11 @@ Task<Status> Cleaner::delete_inode(InodeId id) {
   // The running job frees the extents, and the id is in the cleanup set already.
   InodeChange change;
   change.update(inode);
+  // The object outlasts the deletion, and keeps only the extents that a snapshot contains.
+  if (inode.is_in_snapshot()) {
+    inode.record.set_size(0);
+    CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
+  }
   co_return co_await owner_.commit(std::move(change), inode);
 }
 
@@ -145,6 +153,7 @@ Task<Status> Cleaner::free_block_map(InodeId id, KeyPrefix prefix) {
 Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
   std::vector<storage::ObjectEntry> entries;
   bool is_block_map_freed = false;
+  bool needs_purge = true;
   while (true) {
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
@@ -155,6 +164,11 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
       CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
     }
     entries.clear();
+    if (std::exchange(needs_purge, false) && inode.record.has_versions()) {
+      inode = {};
+      CO_RETURN_IF_ERROR(co_await purge_versions(context_, owner_, id));
+      continue;
+    }
     if (exists) {
       CO_ASSIGN_OR_RETURN(
           entries, co_await inode.object->scan(make_key(KeyPrefix::kPendingFrees),
@@ -162,7 +176,8 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
     }
     proto::DrainFreesReply reply;
     reply.set_is_orphan(inode.is_live() && inode.record.link_count() == 0);
-    const bool needs_block_map_free = inode.record.is_deleted() && !is_block_map_freed;
+    const bool needs_block_map_free =
+        inode.record.is_deleted() && !is_retained(inode.record) && !is_block_map_freed;
     if (entries.empty() && is_block_map_freed && exists) {
       InodeChange change;
       change.transaction.remove(*inode.object);
@@ -180,11 +195,17 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
       is_block_map_freed = true;
     }
     std::vector<space::Extent> extents;
+    proto::UpdateRegistryRequest registrations;
     for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto frees, parse_stored<proto::PendingFrees>(entry.value));
       collect_extents(frees.extents(), extents);
+      if (frees.has_registration()) *registrations.add_additions() = frees.registration();
     }
     co_await context_.extents.free(std::move(extents));
+    if (registrations.additions().empty()) continue;
+    CO_RETURN_IF_ERROR(co_await send_registry_update(context_, inodes_, std::move(registrations)));
+    // The deletion of a snapshot may have passed their position in the registry.
+    needs_purge = GYREFS_GUARD(purge_after_registration);
   }
 }
 

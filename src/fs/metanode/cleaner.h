@@ -19,7 +19,8 @@ class Cleaner {
   Task<> run_now();
   bool is_idle() const { return jobs_.empty(); }
 
-  // At the metanode: frees the pending extents. Of a deleted inode, frees all, and removes the object.
+  // At the metanode: frees the pending extents, and registers and purges versions. Of a deleted inode without
+  // versions, frees all, and removes the object.
   Task<Result<proto::DrainFreesReply>> drain_frees(InodeId id);
 
  private:

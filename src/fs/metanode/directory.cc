@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "fs/snapshot/version_writer.h"
+
 namespace gyrefs::fs {
 
 Task<Result<OptionalEntry>> find_entry(const LockedInode& directory, std::string name) {
@@ -18,12 +20,20 @@ Task<Result<bool>> is_directory_empty(const LockedInode& directory) {
   co_return is_empty;
 }
 
+Status check_entry_reply(const LockedInode& inode, const proto::ReadEntriesRequest& request,
+                         const proto::ReadEntriesReply& reply) {
+  if (reply.keys().empty() && inode.record.is_damaged() && request.begin() < make_end_key(KeyPrefix::kName))
+    return make_error(EIO, fmt::format("directory {} may have lost entries", inode.get_id()));
+  return {};
+}
+
 void add_entry(LockedInode& directory, InodeChange& change, const std::string& name, LockedInode& child,
                ClockReading clock, uint64_t cookie) {
   proto::Inode& record = directory.record;
   record.set_entry_counter(record.entry_counter() + 1);
   proto::DirectoryRecord entry;
   entry.set_inode(child.get_id());
+  entry.set_birth(directory.snapshots.epoch);
   entry.set_type(child.record.mode() & S_IFMT);
   entry.set_cookie(cookie != 0 ? cookie : kParentCookie + record.entry_counter());
   change.transaction.put(*directory.object, make_key(KeyPrefix::kName, name), entry.SerializeAsString());
@@ -42,6 +52,7 @@ void add_entry(LockedInode& directory, InodeChange& change, const std::string& n
 
 void remove_entry(LockedInode& directory, InodeChange& change, const std::string& name,
                   const proto::DirectoryRecord& entry, ClockReading clock) {
+  preserve_directory_entry(directory, change, name, entry);
   change.transaction.erase(*directory.object, make_key(KeyPrefix::kName, name));
   change.transaction.erase(*directory.object, make_key(KeyPrefix::kCookie, entry.cookie()));
   if (S_ISDIR(entry.type())) directory.record.set_link_count(directory.record.link_count() - 1);

@@ -5,11 +5,17 @@
 // The entries of a locked directory.
 namespace gyrefs::fs {
 
+constexpr size_t kMaxEntryReplyCount = 16384;
+
 using OptionalEntry = std::optional<proto::DirectoryRecord>;
 
 // Fails with ENOTDIR, or with ENOENT if the directory has been removed.
 Task<Result<OptionalEntry>> find_entry(const LockedInode& directory, std::string name);
 Task<Result<bool>> is_directory_empty(const LockedInode& directory);
+// The absence of a name, or the end of a listing, is no answer if entries may be lost. It then fails with
+// EIO.
+Status check_entry_reply(const LockedInode& inode, const proto::ReadEntriesRequest& request,
+                         const proto::ReadEntriesReply& reply);
 
 // Both update the times, and the link count of the directory for a subdirectory. They leave the link count of
 // the child to the caller. A `cookie` of 0 places the entry at the end of the listing.

@@ -5,6 +5,7 @@
 #include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 #include "fs/quota/charge.h"
+#include "fs/snapshot/version_writer.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -81,6 +82,7 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
     Slot& slot = slots_[new_id];
     created.object = slot.object = objects_.open_new(new_id);
     created.activity = &slot.activity;
+    created.snapshots.epoch = context_.membership.get_view().snapshots.epoch;
     // No node has had the inode open, so there is nothing to rebuild.
     created.get_size_state()->generation = 0;
     created.cached->metanode = context_.membership.get_incarnation();
@@ -119,10 +121,12 @@ Task<Status> InodeOwner::apply(InodeChange change) {
     GYREFS_CHECK_INVARIANT(
         I9, !context_.tokens.get_held_range({id, token::TokenKind::kMetanode}, token::TokenMode::kWrite, 0)
                  .is_empty());
+    if (!change.changes_only_versions) preserve_header(*inode, change);
     update_charge(inode->object->get_header(), inode->record, change.transaction.get_usage_changes());
     change.transaction.set_header(*inode->object, serialize_inode(inode->record));
     inode->activity->last_change = context_.runtime.get_time();
   }
+  if (change.version_count > 0) context_.metrics.get_counter("stored_version_count") += change.version_count;
   for (const InodeId id : change.cleanup_inodes) {
     change.transaction.request_cleanup(id);
     schedule_cleanup_(id);
@@ -167,6 +171,11 @@ Task<Status> InodeOwner::lock_object(LockedInode& inode) {
   inode.lock = co_await inode.object->lock();
   inode.locked_position = inode.object->get_last_position();
   CO_ASSIGN_OR_RETURN(inode.record, parse_inode(inode.object->exists() ? inode.object->get_header() : ""));
+  // The previous metanode may have had a newer view.
+  const cluster::ClusterView& view = context_.membership.get_view();
+  if (view.epoch < get_snapshot_epoch(inode.record) && GYREFS_GUARD(snapshot_epoch_wait))
+    co_await context_.membership.wait_for_epoch(get_snapshot_epoch(inode.record));
+  inode.snapshots = SnapshotCoverage::select_for_inode(view.snapshots, inode.record);
   co_return Status();
 }
 
@@ -185,7 +194,7 @@ Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
     } else if (inode.record.is_truncating()) {
       if (!(co_await continue_truncation(inode, change)).ok()) co_await add_salvage(inode, change);
     } else {
-      if (inode.record.is_salvaged()) start_damage_report(inode.get_id());
+      if (inode.record.is_salvaged() && !is_retained(inode.record)) start_damage_report(inode.get_id());
       co_return Status();
     }
     CO_RETURN_IF_ERROR(co_await apply(std::move(change)));

@@ -8,6 +8,7 @@
 #include "fs/inode_format.h"
 #include "fs/metanode/role_policy.h"
 #include "fs/metanode/size_state.h"
+#include "fs/snapshot/snapshot_coverage.h"
 #include "storage/object_store.h"
 
 namespace gyrefs::fs {
@@ -25,6 +26,7 @@ struct LockedInode {
   InodeId get_id() const { return cached->id; }
   Attributes get_attributes() const { return make_attributes(get_id(), record); }
   bool is_live() const { return object->exists() && !record.is_deleted(); }
+  bool is_in_snapshot() const { return record.has_versions() || snapshots.covers_live_entry(record.birth()); }
   // Returns true once the state at the time of the lock is durable.
   bool is_locked_state_durable() const { return object->is_durable(locked_position); }
   const std::shared_ptr<SizeState>& get_size_state() const {
@@ -52,6 +54,8 @@ struct LockedInode {
   proto::Inode record;
   // The log position of the last change before the lock was taken.
   storage::LogPosition locked_position = 0;
+  // Fixed while the inode is locked.
+  SnapshotCoverage snapshots;
 };
 
 using LockedInodes = std::map<InodeId, LockedInode>;
@@ -65,6 +69,9 @@ struct InodeChange {
   std::map<InodeId, LockedInode*> updated_inodes;
   // Inodes that the change leaves with pending frees, or without a link.
   std::set<InodeId> cleanup_inodes;
+  uint64_t version_count = 0;
+  // The headers change in no field that a snapshot shows, so they need no versions.
+  bool changes_only_versions = false;
 };
 
 // The inodes of which this node is the metanode.

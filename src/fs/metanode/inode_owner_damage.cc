@@ -85,6 +85,11 @@ Task<> InodeOwner::add_salvage(LockedInode& inode, InodeChange& change) {
                         plan->problems.size());
   inode.record = std::move(plan->record);
   if (inode.record.is_damaged()) start_new_generation(inode.record, context_.runtime.get_wall_time());
+  const cluster::SnapshotList& snapshots = context_.membership.get_view().snapshots;
+  if (plan->has_lost_snapshot_entries)
+    inode.record.set_snapshot_loss_epoch(std::max(snapshots.epoch, get_snapshot_epoch(inode.record)));
+  inode.snapshots = SnapshotCoverage::select_for_inode(snapshots, inode.record);
+  if (inode.record.has_versions()) change.cleanup_inodes.insert(inode.get_id());
   if (plan->has_lost_senders)
     inode.record.set_sender_loss_limit(context_.membership.get_view().next_incarnation);
   for (const auto& [key, value] : plan->changed_entries)

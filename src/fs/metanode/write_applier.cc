@@ -12,8 +12,15 @@ namespace {
 constexpr uint64_t kTransactionsPerLog = 8;
 // The logged size of a mapping without its inline data, or of a sender state.
 constexpr uint64_t kEstimatedEntrySize = 40;
-// A transaction replaces fewer stored entries than this, plus two for each of its own.
-constexpr size_t kReplacedEntryLimit = 4096;
+
+// The writer frees the extents of a batch that gets ESTALE. Those of an applied record may be in a snapshot,
+// so a retained inode still tells the two kinds apart.
+Task<Result<LockedInode>> lock_for_batch(InodeOwner& owner, InodeId id) {
+  CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner.lock(id));
+  if (inode.is_live() || (is_retained(inode.record) && GYREFS_GUARD(retained_sender_state))) co_return inode;
+  co_await InodeOwner::unlock_durably(inode);
+  co_return make_error(ESTALE);
+}
 
 }  // namespace
 
@@ -41,12 +48,16 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
   bool has_excess_entries = false;
   for (auto update = batch.begin();;) {
     co_await owner_.wait_for_log_space();
-    CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock_live(id));
+    CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_for_batch(owner_, id));
     InodeChange change;
     MergedUpdates merged;
     const auto first_update = update;
     for (; update != batch.end() && merged.byte_count <= max_byte_count; ++update) {
       CO_RETURN_IF_ERROR(co_await add_update(inode, change, **update, merged));
+    }
+    if (is_retained(inode.record)) {
+      for (std::vector<Mapping>* unused : {&merged.mappings, &merged.preallocations})
+        std::ranges::move(std::exchange(*unused, {}), std::back_inserter(merged.abandoned));
     }
     if (has_excess_entries) {
       update = first_update;
@@ -59,7 +70,7 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
     } else {
       compactor_.observe_mappings(id, merged.mappings);
       const size_t max_count =
-          kReplacedEntryLimit + 2 * (merged.mappings.size() + merged.preallocations.size());
+          2 * (get_removal_step_count(inode) + merged.mappings.size() + merged.preallocations.size());
       const Status status = co_await overwrite_block_map(inode, change, std::move(merged.mappings),
                                                          std::move(merged.preallocations), max_count);
       if (has_error(status, E2BIG)) {

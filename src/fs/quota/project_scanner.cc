@@ -31,6 +31,12 @@ Task<> prefetch_inode(InodeOwner& owner, InodeId id) { (co_await owner.take_over
 
 }  // namespace
 
+Status check_no_snapshots(const NodeContext& context, InodeId project) {
+  if (context.membership.get_view().snapshots.has_snapshot_of(project) && GYREFS_GUARD(project_snapshots))
+    return make_error(EBUSY, "the project has snapshots; delete them first");
+  return {};
+}
+
 Task<Status> ProjectScanner::create_project() {
   CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(root_, false));
   if (!S_ISDIR(record.mode())) co_return make_error(ENOTDIR, "a project must be a directory");
@@ -54,6 +60,7 @@ Task<Status> ProjectScanner::assign_project(InodeId project) {
     CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner_.take_over_live(root_));
     if (root.record.project() != 0 && root.record.project() != root_)
       co_return make_nesting_error("the directory");
+    CO_RETURN_IF_ERROR(check_no_snapshots(context_, root_));
     root.record.set_project(project);
     root.record.set_is_project_pending(true);
     InodeChange change;

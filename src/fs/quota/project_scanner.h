@@ -7,6 +7,9 @@
 
 namespace gyrefs::fs {
 
+// Fails with EBUSY if `project` has a snapshot. An inode that left the project would no longer be preserved.
+Status check_no_snapshots(const NodeContext& context, InodeId project);
+
 // Turns a directory tree into a project, or back, while it is in use. An interrupted scan leaves the root
 // with Inode.is_project_pending, and either scan can follow it. See docs/internals/quotas.md.
 class ProjectScanner {

@@ -3,6 +3,7 @@
 #include "fs/file_system.h"
 #include "fs/quota/project_scanner.h"
 #include "fs/quota/quota_client.h"
+#include "fs/snapshot/snapshot_ids.h"
 #include "storage/concurrency.h"
 #include "storage/object_inspection.h"
 
@@ -31,7 +32,7 @@ Task<Status> QuotaAdmin::set_quota(proto::SetQuotaRequest request) {
     CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(account.id, false));
     if (record.project() != account.id) co_return make_error(EINVAL, "the directory is not a project");
   }
-  co_return (co_await call_quota_manager<proto::SetQuotaReply>(context_, std::move(request))).status();
+  co_return (co_await call_leader_service<proto::SetQuotaReply>(context_, std::move(request))).status();
 }
 
 Task<Result<QuotaReport>> QuotaAdmin::report_accounts(InodeId inode, std::vector<Account> accounts) {
@@ -56,7 +57,7 @@ Task<Result<QuotaReport>> QuotaAdmin::list_accounts(std::optional<Account> previ
 Task<Result<QuotaReport>> QuotaAdmin::fetch_report(proto::QuotaReportRequest request) {
   CO_ASSIGN_OR_RETURN(const proto::Inode root, co_await metadata_.get_record(kRootInode, false));
   CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await call_quota_manager<proto::QuotaReportReply>(context_, std::move(request)));
+                      co_await call_leader_service<proto::QuotaReportReply>(context_, std::move(request)));
   QuotaReport report{.is_complete = root.is_usage_complete()};
   for (const proto::QuotaReportReply::Entry& message : reply.entries()) {
     report.entries.push_back({.account = storage::parse_account(message.usage()),
@@ -101,7 +102,7 @@ Task<Result<FileSystemUsage>> QuotaAdmin::apply_project_limits(InodeId inode, Fi
   request.set_freshness(proto::QuotaReportRequest::RECENT);
   serialize_usage(Account{AccountKind::kProject, record->project()}, {}, *request.add_accounts());
   CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await call_quota_manager<proto::QuotaReportReply>(context_, std::move(request)));
+                      co_await call_leader_service<proto::QuotaReportReply>(context_, std::move(request)));
   for (const proto::QuotaReportReply::Entry& entry : reply.entries()) {
     apply_limits(entry.limits().bytes(), entry.usage().byte_count(), usage.total_bytes, usage.free_bytes);
     apply_limits(entry.limits().inodes(), entry.usage().inode_count(), usage.total_inode_count,
@@ -111,6 +112,7 @@ Task<Result<FileSystemUsage>> QuotaAdmin::apply_project_limits(InodeId inode, Fi
 }
 
 Status QuotaAdmin::start_scan(InodeId directory, proto::QuotaCommand::Scan scan) {
+  if (is_snapshot_inode(directory)) return make_error(EROFS);
   const auto [entry, is_new] = scans_.try_emplace(directory);
   if (!is_new && !entry->second.progress.result)
     return entry->second.kind == scan ? Status() : make_error(EBUSY);
@@ -143,6 +145,8 @@ Task<> QuotaAdmin::run_scan(InodeId directory, Scan& scan) {
 }
 
 Task<Status> QuotaAdmin::remove_project(InodeId directory, uint64_t& visited_count) {
+  // A refusal must leave the limits.
+  CO_RETURN_IF_ERROR(check_no_snapshots(context_, directory));
   if (context_.membership.get_view().has_quotas) {
     proto::SetQuotaRequest request;
     serialize_usage(Account{AccountKind::kProject, directory}, {}, *request.mutable_account());
@@ -151,7 +155,7 @@ Task<Status> QuotaAdmin::remove_project(InodeId directory, uint64_t& visited_cou
       limits->set_hard(0);
       limits->set_soft(0);
     }
-    CO_RETURN_IF_ERROR(co_await call_quota_manager<proto::SetQuotaReply>(context_, std::move(request)));
+    CO_RETURN_IF_ERROR(co_await call_leader_service<proto::SetQuotaReply>(context_, std::move(request)));
   }
   ProjectScanner scanner(context_, metadata_, owner_, directory, visited_count);
   co_return co_await scanner.remove_project();

@@ -147,7 +147,7 @@ Task<Status> QuotaClient::request_credit(const std::vector<Account>& accounts, U
     balance.share_request_finished = finished;
   }
   context_.count_event("quota_credit_request_count");
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_quota_manager<proto::CreditReply>(context_, request));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader_service<proto::CreditReply>(context_, request));
   // The leader has forgotten a grant that preceded a poll and was missing in its reply.
   if (parse_poll_number(reply.poll()) < last_poll_ && GYREFS_GUARD(quota_outdated_grant)) {
     context_.count_event("probe_quota_grant_discarded");
@@ -192,8 +192,7 @@ QuotaCredit QuotaClient::take_credit(std::vector<Account> accounts, Usage usage)
 
 Task<Result<proto::PollReply>> QuotaClient::report_credit(const proto::PollCreditRequest& request,
                                                           rpc::CallContext&) {
-  while (context_.membership.get_view().epoch < request.epoch())
-    co_await context_.membership.get_view_condition().wait();
+  co_await context_.membership.wait_for_epoch(request.epoch());
   last_poll_ = std::max(last_poll_, parse_poll_number(request.poll()));
   std::set<Account> requested_accounts;
   for (const auto& message : request.recalled_accounts())

@@ -20,9 +20,9 @@ class Cleaner;
 // changes must be dirty or applied. Null if the call needs none.
 using QuotaCredit = std::shared_ptr<void>;
 
-// Sends `request` to the leader's QuotaManager, and repeats it through failovers and after kConflict.
+// Sends `request` to a service of the leader, and repeats it through failovers and after kConflict.
 template <typename Reply, typename Request>
-Task<Result<Reply>> call_quota_manager(const NodeContext& context, Request request) {
+Task<Result<Reply>> call_leader_service(const NodeContext& context, Request request) {
   for (Backoff backoff(context.runtime, kPeerRetry);; co_await backoff.wait_for_retry()) {
     Result<Reply> reply =
         co_await context.membership.call_member<Reply>(context.membership.get_view().leader, request);

@@ -80,16 +80,6 @@ Task<Result<fs::Credentials>> get_complete_credentials(const HandlerContext& con
   co_return co_await context.entries.get_authorizer().authorize(request, {}, require_privileges);
 }
 
-// Requires CAP_SYS_ADMIN in a user namespace that maps every user, as quotactl does.
-Task<Status> verify_administrator(const HandlerContext& context, const Request& request) {
-  CO_ASSIGN_OR_RETURN(const fs::Credentials caller, co_await get_complete_credentials(context, request));
-  const fs::Privileges& privileges = caller.privileges.value();
-  const bool maps_all_users = std::ranges::any_of(privileges.mapped_user_ids,
-                                                  [](Range ids) { return ids.contains({0, UINT32_MAX}); });
-  co_return (privileges.capabilities >> CAP_SYS_ADMIN & 1) != 0 && maps_all_users ? Status()
-                                                                                  : make_error(EPERM);
-}
-
 Task<Result<std::string>> report_caller_accounts(const HandlerContext& context, const Request& request) {
   CO_ASSIGN_OR_RETURN(const fs::Credentials caller, co_await get_complete_credentials(context, request));
   std::vector<fs::Account> accounts{{fs::AccountKind::kUser, caller.user_id},
@@ -117,6 +107,15 @@ Task<Result<std::string>> report_scan(const HandlerContext& context, const Reque
 }
 
 }  // namespace
+
+Task<Status> verify_administrator(const HandlerContext& context, const Request& request) {
+  CO_ASSIGN_OR_RETURN(const fs::Credentials caller, co_await get_complete_credentials(context, request));
+  const fs::Privileges& privileges = caller.privileges.value();
+  const bool maps_all_users = std::ranges::any_of(privileges.mapped_user_ids,
+                                                  [](Range ids) { return ids.contains({0, UINT32_MAX}); });
+  co_return (privileges.capabilities >> CAP_SYS_ADMIN & 1) != 0 && maps_all_users ? Status()
+                                                                                  : make_error(EPERM);
+}
 
 Task<Result<std::string>> answer_quota_query(const HandlerContext& context, const Request& request,
                                              std::string name) {

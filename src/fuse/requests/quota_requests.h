@@ -5,6 +5,9 @@
 // The extended attributes of the commands for quotas and projects (fuse/channel/quota_query.h).
 namespace gyrefs::fuse {
 
+// Requires CAP_SYS_ADMIN in a user namespace that maps every user, as quotactl does.
+Task<Status> verify_administrator(const HandlerContext& context, const Request& request);
+
 // Returns the value of the attribute `name`, which starts with kQuotaAttribute.
 Task<Result<std::string>> answer_quota_query(const HandlerContext& context, const Request& request,
                                              std::string name);

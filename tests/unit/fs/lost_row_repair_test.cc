@@ -1,6 +1,7 @@
 // Repairs of a file that has a row with too few valid sectors.
 #include "block/disk_layout.h"
 #include "file_system_fixture.h"
+#include "simulation/snapshot_commands.h"
 #include "space/row_codec.h"
 
 namespace gyrefs::fs {
@@ -88,6 +89,21 @@ TEST_F(LostRowRepairTest, KeepsTheValidSectorOfACompactedRow) {
   corrupt_row(layout, 3, 0);
   corrupt_row(layout, 10, 1);
   expect_repair_loses(2 * kPayloadSize);
+}
+
+TEST_F(LostRowRepairTest, KeepsTheValidSectorInASnapshot) {
+  write_contents(40 * kRowSize);
+  ASSERT_OK(writer_.run([](FileSystem& fs) { return create_snapshot(fs, kRootInode, "first"); }));
+  corrupt_row(unmount_and_get_layout(), 3, 0);
+  expect_repair_loses(kPayloadSize);
+  TestNode& reader = nodes_.back();
+  const InodeId file =
+      reader.run([](FileSystem& fs) { return resolve_path(fs, kRootInode, ".snapshots/first/file"); })
+          .value();
+  const Range lost{3 * kRowSize + kPayloadSize, 4 * kRowSize};
+  EXPECT_ERROR(EIO, reader.try_to_read(file, lost));
+  EXPECT_TRUE(reader.try_to_read(file, {0, lost.begin}).value() == contents_.substr(0, lost.begin));
+  EXPECT_TRUE(reader.try_to_read(file, {lost.end, kGiB}).value() == contents_.substr(lost.end));
 }
 
 TEST_F(LostRowRepairTest, KeepsTheModificationTime) {

@@ -165,7 +165,7 @@ TEST_F(QuotaTest, GrantThatAPollHasOvertakenIsNotUsed) {
   SimulatedProcess& process = observer_.get_process();
   proto::PollCreditRequest poll;
   *poll.mutable_poll() =
-      process.run(call_quota_manager<proto::CreditReply>(context, proto::CreditRequest())).value().poll();
+      process.run(call_leader_service<proto::CreditReply>(context, proto::CreditRequest())).value().poll();
   poll.mutable_poll()->set_index(poll.poll().index() + 1);
   ASSERT_OK(process.run(context.membership.call_member<proto::PollReply>(writer_.get_incarnation(), poll)));
   const auto result = start_write(writer_, 0, 1);
