@@ -24,6 +24,10 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
       inode.metanode = co_await context.tokens.locate_metanode(inode.id);
     const Incarnation metanode = inode.metanode;
     remote_wait->peer = metanode;
+    // Without a lease, the new metanode would ask this node, and delay the whole batch meanwhile.
+    if constexpr (std::is_same_v<Request, proto::AppendRequest>) {
+      if (!is_first_attempt) co_await context.request_leases.sample_clock(metanode);
+    }
     prepare_attempt(request, is_in_doubt);
     // No request is sent to an incarnation that has ended.
     const bool has_ended = !context.is_active(metanode);

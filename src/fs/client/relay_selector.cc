@@ -1,5 +1,7 @@
 #include "fs/client/relay_selector.h"
 
+#include <cmath>
+
 #include "fs/stolen_time.h"
 
 namespace gyrefs::fs {
@@ -10,6 +12,9 @@ constexpr Duration kRelayReviewInterval = 1s;
 // load of a relay, so the successor is not overloaded in turn.
 constexpr double kMinRelayIdleCoreCount = 0.4;
 constexpr double kMinRelayIdleCoreGain = 0.6;
+// A move makes the whole group connect to another machine, so a short burst of load must not cause one.
+constexpr double kLoadSampleWeight = 0.25;
+constexpr int kMinOverloadCount = 3;
 
 }  // namespace
 
@@ -61,7 +66,11 @@ void RelaySelector::review_load() {
   // After a pause of the appends, the load covers that pause.
   const bool is_recent =
       now < std::exchange(interval_end_, now + kRelayReviewInterval) + kRelayReviewInterval;
-  load_ = context_.runtime.get_cpu_load();
+  const CpuLoad sample = context_.runtime.get_cpu_load();
+  const double weight = is_recent ? kLoadSampleWeight : 1;
+  load_ = {sample.core_count, std::lerp(load_.utilization, sample.utilization, weight),
+           std::lerp(load_.stolen_fraction, sample.stolen_fraction, weight)};
+  const int overload_count = std::exchange(overload_count_, 0) + 1;
   const Candidate candidate = std::exchange(candidate_, {});
   if (!is_recent || choice_.relay() != context_.membership.get_incarnation() ||
       !context_.is_active(candidate.node))
@@ -70,6 +79,8 @@ void RelaySelector::review_load() {
   const bool is_saturated = idle_core_count < kMinRelayIdleCoreCount &&
                             candidate.idle_core_count >= idle_core_count + kMinRelayIdleCoreGain;
   if (!is_saturated && load_.stolen_fraction < kHighStolenFraction) return;
+  overload_count_ = overload_count % kMinOverloadCount;
+  if (overload_count_ != 0) return;
   context_.count_event("append_relay_move_count");
   choice_.set_term(choice_.term() + 1);
   choice_.set_relay(candidate.node);

@@ -33,7 +33,10 @@ class RelaySelector {
   Epoch epoch_ = 0;
   Incarnation first_node_ = kNoIncarnation;
   proto::RelayChoice choice_;
+  // An exponential moving average.
   CpuLoad load_;
+  // The consecutive intervals in which this node has been an overloaded relay.
+  int overload_count_ = 0;
   TimePoint interval_end_ = TimePoint::min();
   // The best sender of the current interval.
   Candidate candidate_;

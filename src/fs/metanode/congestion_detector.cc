@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kRateInterval = 500ms;
 // With fewer idle cores, the event loop and the network stack wait for each other.
 constexpr double kMinMetanodeIdleCoreCount = 0.5;
+// Relays remove most of the load, so with fewer idle cores than this the machine still needs them.
+constexpr double kMinRelayedIdleCoreCount = 0.9;
 constexpr Duration kSaturationDuration = 30s;
 
 }  // namespace
@@ -33,7 +35,8 @@ void CongestionDetector::finish_interval(TimePoint now) {
   const uint64_t threshold = environment_.config.append_relay_threshold;
   // Below these numbers, the batches of the relays would have only one or two appends.
   if (sender_count < 2 * threshold || previous_rate_ < static_cast<double>(threshold * threshold) / 2 ||
-      environment_.runtime.get_cpu_load().count_idle_cores() >= kMinMetanodeIdleCoreCount)
+      environment_.runtime.get_cpu_load().count_idle_cores() >=
+          (now < saturation_end_ ? kMinRelayedIdleCoreCount : kMinMetanodeIdleCoreCount))
     return;
   saturation_rate_ = now < saturation_end_ ? std::min(saturation_rate_, previous_rate_) : previous_rate_;
   saturation_end_ = now + kSaturationDuration;

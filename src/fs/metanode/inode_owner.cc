@@ -176,6 +176,7 @@ Task<Status> InodeOwner::lock_object(LockedInode& inode) {
   if (view.epoch < get_snapshot_epoch(inode.record) && GYREFS_GUARD(snapshot_epoch_wait))
     co_await context_.membership.wait_for_epoch(get_snapshot_epoch(inode.record));
   inode.snapshots = SnapshotCoverage::select_for_inode(view.snapshots, inode.record);
+  inode.activity->is_regular_file = S_ISREG(inode.record.mode());
   co_return Status();
 }
 

@@ -16,6 +16,7 @@ namespace gyrefs::fs {
 // Volatile observations about an inode of which this node is the metanode.
 struct InodeActivity {
   TimePoint last_change = TimePoint::min();
+  bool is_regular_file = false;
   RolePolicy role_policy;
   // Created on demand.
   std::shared_ptr<SizeState> size_state;

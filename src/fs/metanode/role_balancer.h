@@ -31,17 +31,19 @@ class RoleBalancer {
   // `users` are those that may get one of the roles.
   Task<> move_roles(Windows windows, std::set<Incarnation> users);
   Task<> fetch_load(Incarnation user, Loads& loads) const;
-  // Sets window.spare_nodes, and adds their loads.
-  Task<> find_spare_nodes(InodeId id, RequestWindow& window, Loads& loads) const;
-  Task<> add_spare_node(Incarnation node, RequestWindow& window, Loads& loads) const;
+  std::map<std::string, double> estimate_manager_loads(const Windows& windows) const;
+  // Sets window.spare_nodes, and adds their loads. If the managers' machines have some, it considers no
+  // others.
+  Task<> find_spare_nodes(InodeId id, RequestWindow& window, std::map<std::string, double> manager_loads,
+                          Loads& loads) const;
+  Task<> add_spare_node_if_near(Incarnation node, RequestWindow& window, Loads& loads) const;
   // Sets window.only_watcher unless the distance of `watcher` would make the appends slower.
   Task<> restore_watcher_if_near(RequestWindow& window, Incarnation watcher) const;
   // Returns true if the round trip to `node` is at most about twice that to `user`.
   Task<bool> is_near(Incarnation node, Incarnation user) const;
   Task<std::optional<Duration>> measure_round_trip(Incarnation node) const;
   // Offers the role to each of `targets` in turn, until one accepts it.
-  Task<> offer_role(InodeId id, std::vector<Incarnation> targets, Duration delay = {},
-                    bool is_widely_shared = false);
+  Task<> offer_role(InodeId id, std::vector<Incarnation> targets, proto::RoleOffer offer = {});
 
   Task<Result<proto::MeasureLoadReply>> report_load(const proto::MeasureLoadRequest& request,
                                                     rpc::CallContext& call);
@@ -57,6 +59,7 @@ class RoleBalancer {
   TimePoint refusal_end_ = TimePoint::min();
   // Until this time, other metanodes may have a load of this node from before its last widely shared role.
   TimePoint shared_role_refusal_end_ = TimePoint::min();
+  Incarnation last_shared_role_sender_ = kNoIncarnation;
   TaskGroup tasks_;
   rpc::RpcService service_;
 };

@@ -141,12 +141,13 @@ TEST_F(AppendPipelineTest, OverloadedRelayIsReplacedByTheMostIdleSenderWithoutSt
   simulator_.get_config().append_relay_threshold = 1;
   EXPECT_OK(first_node_.run([&](FileSystem& fs) { return fs.set_attributes(log_, {.mode = 0644}); }));
   first_node_.get_handle(log_, OpenMode::kUnreadable);
+  max_pause_ = 200ms;
   start_appenders();
   const auto list_relays = [&] {
     const auto count_batches = [](TestNode& node) {
       return node.get_process().get_metrics().get_histogram("append_forwarding_latency").get_count();
     };
-    simulator_.run_for(2500ms);
+    simulator_.run_for(12s);
     std::vector<uint64_t> counts;
     for (TestNode& node : nodes_) counts.push_back(count_batches(node));
     simulator_.run_for(200ms);
@@ -160,6 +161,10 @@ TEST_F(AppendPipelineTest, OverloadedRelayIsReplacedByTheMostIdleSenderWithoutSt
   nodes_[5].get_process().set_external_cpu_load(stolen_load);
   nodes_[6].get_process().set_external_cpu_load({.core_count = 4});
   nodes_[7].get_process().set_external_cpu_load({.core_count = 2});
+  EXPECT_THAT(list_relays(), testing::ElementsAre(0));
+  nodes_[0].get_process().set_external_cpu_load({.utilization = 1, .stolen_fraction = 0.5});
+  simulator_.run_for(1s);
+  nodes_[0].get_process().set_external_cpu_load({});
   EXPECT_THAT(list_relays(), testing::ElementsAre(0));
   nodes_[0].get_process().set_external_cpu_load(stolen_load);
   EXPECT_THAT(list_relays(), testing::ElementsAre(6));
