@@ -66,3 +66,18 @@ The interval between overlapping announcements was 20 ms for any number of watch
 Only size notices had relays. A `chown`, the rename of a watched directory, and a write to a file that 700 nodes had executed each made 700 calls from one machine, at 0.4 ms each.
 `HolderCalls` now sends all four. The relay forwards the serialized request by its method id, so a new type needs one line. A relay [below the services](not-merged/call-relays.md) would also cover requests to the managers,
 but it delays each by a batch interval. The poll of the quota manager still calls each node itself.
+
+## A pending write as the proof
+
+On 253 machines, over half of the queries found no extension in progress, because the leading ranks had finished or were between two announcements. Any write in progress explains a unique time just as well.
+
+| Option | Verdict |
+|---|---|
+| Wait briefly for the next report | Writes below the announced size send none. |
+| A flag in the flush batches | A message that arrives after the `stat` may have been sent before it, and its write may have returned. |
+| A flag in the answers to the recall | It saves the second round, but the first still waits for the slowest machine. |
+| **Ask four writers that were writing at the last recall** | Chosen: one round trip to a fast node. |
+
+Only a write that has not taken its time counts. One that is already logged could precede a `utimes`, whose time the `stat` would then replace. `spec/sizes.pml` has the new rule, and finds a counterexample without the question.
+
+On 700 machines the median `stat` took 36 ms, and 29 ms in a second run. That also includes [a metanode on an idle machine](hot-metanodes.md), and the two were not separated.
