@@ -23,3 +23,9 @@ A wrong guess was that the pieces of a retried shard write held the space. A sec
 The 5 seeds gave ENOSPC for the last write of the range. A trace showed that the write had got its region 3 s before its deadline, and was still waiting for the slow disk when its call failed.
 It held the whole rest of the preallocation, so the repetition found no space. A write that finds no space now waits for the timed-out writes of its node, and tries once more.
 Test: `LastPreallocatedWriteWaitsForASlowWidening`, which was skipped on that error.
+
+## A repetition that is an overwrite
+
+Another change of the timing made the test fail again, and 2 of 240 seeds afterwards. In the trace of one, the last write had logged its record before its call timed out, and its flush ended the preallocation.
+The repetition was therefore an [overwrite](overwrite-of-preallocated-range.md), whose ENOSPC is a known issue. The test had assumed that a failed call has no effect, which I14 does not promise.
+It now accepts ENOSPC only if the range already has the bytes of that write. Both seeds pass.

@@ -250,7 +250,7 @@ TEST(SpaceLedgerTest, PreallocationOutlastsTheRestartOfABlockServer) {
   cluster.expect_contents(file);
 }
 
-// Stops at the first ENOSPC, and stores its offset in `refused_offset`.
+// Stops at the first ENOSPC for a range that is not written yet, and stores its offset in `refused_offset`.
 void write_during_slow_widening(uint64_t seed, std::optional<uint64_t>& refused_offset) {
   CapacityCluster cluster({.seed = seed});
   const uint64_t size = cluster.fetch_usage().total_bytes * 7 / 10;
@@ -266,16 +266,23 @@ void write_during_slow_widening(uint64_t seed, std::optional<uint64_t>& refused_
   const FileHandle handle = cluster.get_node().get_handle(file.inode);
   const TimePoint deadline = simulator.get_time() + 60min;
   for (uint64_t offset = file.contents.size(); offset < size;) {
-    const Buffer data = Buffer::allocate_zeroed(std::min(4 * kMiB, size - offset));
+    const Buffer data = Buffer::copy_from(std::string(std::min(4 * kMiB, size - offset), 'x'));
     const auto result =
         cluster.get_node().start([&](FileSystem& fs) { return fs.write(handle, offset, data); });
     ASSERT_TRUE(simulator.run_until([&] { return result->has_value(); }, deadline - simulator.get_time()));
     // The call may time out.
-    if (has_error(result->value(), ENOSPC)) {
-      refused_offset = offset;
-      return;
+    const bool is_refused = has_error(result->value(), ENOSPC);
+    if (is_refused) {
+      // A call that has timed out may have taken effect. Its repetition is then an overwrite, for which the
+      // preallocation does not pay.
+      const auto stored =
+          cluster.get_node().run([&](FileSystem& fs) { return fs.read(handle, offset, data.size()); });
+      if (!stored.ok() || concatenate_buffers(*stored).get_view() != data.get_view()) {
+        refused_offset = offset;
+        return;
+      }
     }
-    if (result->value().ok()) offset += data.size();
+    if (is_refused || result->value().ok()) offset += data.size();
   }
 }
 
