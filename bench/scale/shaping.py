@@ -105,12 +105,17 @@ def start_machine(machine: SimulatedMachine, command: list[object],
     return start_process(machine.host, command, cpu_group)
 
 
+def raise_session_priority() -> None:
+    """Starts a session with its own scheduling group, which other load on the host hardly delays."""
+    os.setsid()
+    with contextlib.suppress(OSError):
+        Path("/proc/self/autogroup").write_text("-12")
+
+
 def start_process(host: str, command: list[object], cpu_group: Path | None) -> subprocess.Popen[bytes]:
     def enter_scheduling_group() -> None:
-        # This keeps other load on the host from delaying the process. The links bound its CPU time.
-        os.setsid()
-        with contextlib.suppress(OSError):
-            Path("/proc/self/autogroup").write_text("-12")
+        # The links bound its CPU time.
+        raise_session_priority()
         if cpu_group:
             (cpu_group / "cgroup.procs").write_text("0")
 
