@@ -15,6 +15,8 @@ constexpr InodeId kRenameLock = 0;
 constexpr int kMaxFirstRequestCount = 8;
 // The same after the timeout, at which a wrong guess fails a healthy call.
 constexpr int kMaxLateFirstRequestCount = 2;
+// A call may have begun at the end of a pause of the daemon, and must outlast the node's resumption.
+constexpr Duration kMinTimeoutAfterPause = 8s;
 // The kernel's limit for one path.
 constexpr int kMaxSymlinkCount = 40;
 
@@ -140,6 +142,20 @@ void end_stall(CallState& call, TimePoint time) {
 CallTimer::CallTimer(Duration timeout)
     : timeout_(timeout), grace_period_(std::min(timeout / 2, kMaxGracePeriod)) {}
 
+void CallTimer::record_heartbeat(TimePoint now) {
+  const Duration gap = now - std::exchange(heartbeat_time_, now).value_or(now);
+  // After a longer pause, an early failure would no longer keep any call within its timeout.
+  if (gap < kStallDuration || gap >= timeout_) return;
+  const Duration counted_time = std::min(gap, timeout_ - std::min(timeout_ / 2, kMinTimeoutAfterPause));
+  last_pause_ = {.call_start = now - counted_time, .end = now};
+}
+
+TimePoint CallTimer::find_pause_start(TimePoint now) {
+  // A request can precede the first heartbeat after a pause.
+  if (heartbeat_time_) record_heartbeat(now);
+  return last_pause_ && now <= last_pause_->end + kStallDuration ? last_pause_->call_start : now;
+}
+
 TimePoint CallTimer::begin_request(const Request& request, CallState& call, TimePoint now) {
   if (!is_timed_with_call(request)) return now + timeout_;
   const bool continues_call =
@@ -149,8 +165,9 @@ TimePoint CallTimer::begin_request(const Request& request, CallState& call, Time
     call.ambiguous_calls.clear();
   }
   const bool may_have_waited_for_lock = continues_call || !is_permission_check(request);
-  const TimePoint begin =
-      may_have_waited_for_lock ? std::max(call.reply_time, find_lock_holder_start(request, call, now)) : now;
+  const TimePoint lock_wait_start =
+      may_have_waited_for_lock ? find_lock_holder_start(request, call, now) : now;
+  const TimePoint begin = std::max(call.reply_time, std::min(lock_wait_start, find_pause_start(now)));
   // The time outside this file system does not count, such as that in which sendfile waits for a socket.
   const Duration idle_time = continues_call ? begin - std::min(begin, call.reply_time) : Duration();
   for (AmbiguousCall& earlier : call.ambiguous_calls) earlier.idle_time += idle_time;

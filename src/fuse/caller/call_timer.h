@@ -105,6 +105,9 @@ class CallTimer {
 
   explicit CallTimer(Duration timeout);
 
+  // Shows that the daemon runs. A gap of kStallDuration between two calls is a pause, in which requests may
+  // have waited in the kernel's queue.
+  void record_heartbeat(TimePoint now);
   // Returns the deadline of `request`. `call` belongs to its thread.
   TimePoint begin_request(const Request& request, CallState& call, TimePoint now);
   // Records the reply to a request that has waited since `begin`.
@@ -131,6 +134,8 @@ class CallTimer {
     std::optional<uint64_t> pipe_inode;
   };
 
+  // Returns the earliest time since which a request of `now` counts as having waited for a pause, or `now`.
+  TimePoint find_pause_start(TimePoint now);
   // Returns the earliest start of a call that may have released a kernel lock just before `now`, or `now`.
   TimePoint find_lock_holder_start(const Request& request, const CallState& call, TimePoint now);
   void update_write_stall(const Request& request, const CallState& call, TimePoint begin, TimePoint now);
@@ -145,6 +150,8 @@ class CallTimer {
   // The least time for a request of a call that has used up timeout_, unless the request is bound to stall.
   const Duration grace_period_;
   IntrusiveList<PendingRequest> pending_requests_;
+  std::optional<TimePoint> heartbeat_time_;
+  std::optional<Stall> last_pause_;
   std::vector<Stall> recent_stalls_;
   // The last stalled write of each inode. After its reply it keeps the inode lock while it waits for the
   // pages of READs, so its stall ends with theirs.

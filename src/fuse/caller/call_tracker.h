@@ -39,7 +39,9 @@ class CallTracker {
  public:
   CallTracker(const Environment& environment, BlockingThreadPool& pool, RequestLimit limit,
               KernelFeatures features)
-      : environment_(environment), pool_(pool), limit_(limit), features_(features) {}
+      : environment_(environment), pool_(pool), limit_(limit), features_(features) {
+    tasks_.spawn(send_heartbeats());
+  }
 
   // Sets request.thread, at the arrival of `request`.
   void begin_request(Request& request);
@@ -128,6 +130,7 @@ class CallTracker {
   RingState& get_ring_state(const Transfer& transfer) {
     return ring_states_[{transfer.file_number, transfer.direction}];
   }
+  Task<> send_heartbeats();
   Status check_call(const Request& request, const Transfer& transfer, const TransferCall& call);
   std::shared_ptr<SplitCall> find_split_call(const Request& request, const Transfer& transfer);
   Task<Result<bool>> confirm_split_call(const Request& request, const SplitCall& split, Transfer transfer);
@@ -150,6 +153,7 @@ class CallTracker {
   // io_uring polls a file before it continues a read. After ENOSYS, the kernel sends no further POLL.
   bool has_received_poll_ = false;
   std::set<std::string, std::less<>> logged_reasons_;
+  TaskGroup tasks_{environment_.tasks};
 };
 
 }  // namespace gyrefs::fuse

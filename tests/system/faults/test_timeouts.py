@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
-from system_calls import expect_error
+from system_calls import expect_error, open_on_failing_node
 from timeouts_support import (PAUSED_NODE_SETTINGS, STALL_DURATION, check_timeout_of_splices_from_one_pipe,
                               run_with_alternating_stalls)
 
@@ -238,3 +238,21 @@ def test_kernel_shows_a_write_that_timed_out_in_the_log(make_cluster):
 
 def test_splices_from_one_pipe_share_a_timeout(make_cluster):
     check_timeout_of_splices_from_one_pipe(make_cluster)
+
+
+def test_pause_of_the_daemon_counts_toward_the_timeout(make_cluster):
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout="4s", lease_duration="60s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    with open_on_failing_node(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor:
+        os.pwrite(descriptor, b"old", 0)
+        cluster.pause("node-0", *block_servers)
+        with ThreadPoolExecutor(1) as executor:
+            write = executor.submit(os.pwrite, descriptor, b"new", 0)
+            time.sleep(3)
+            cluster.resume("node-0")
+            resume_time = time.monotonic()
+            write.exception()
+            duration = time.monotonic() - resume_time
+        cluster.resume(*block_servers)
+    # 1 s of the timeout remains after the pause.
+    assert duration < 3

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import open_descriptor
 from known_issue_support import mark_known_issue
-from system_calls import open_on_failing_node
 from timeouts_support import PAUSED_NODE_SETTINGS, run_with_alternating_stalls
 
 
@@ -35,25 +34,6 @@ def test_each_stalled_call_of_a_loop_has_its_own_timeout(make_cluster):
 
 def list_block_servers(cluster):
     return [name for name in cluster.pids if name.startswith("block-server")]
-
-
-@mark_known_issue("a request does not show how long it has been in the kernel's queue")
-def test_pause_of_the_daemon_counts_toward_the_timeout(make_cluster):
-    cluster = make_cluster(nodes=1, managers=1, block_servers=3, operation_timeout="4s", lease_duration="60s")
-    block_servers = list_block_servers(cluster)
-    with open_on_failing_node(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor:
-        os.pwrite(descriptor, b"old", 0)
-        cluster.pause("node-0", *block_servers)
-        with ThreadPoolExecutor(1) as executor:
-            write = executor.submit(os.pwrite, descriptor, b"new", 0)
-            time.sleep(3)
-            cluster.resume("node-0")
-            resume_time = time.monotonic()
-            write.exception()
-            duration = time.monotonic() - resume_time
-        cluster.resume(*block_servers)
-    # 1 s of the timeout remains after the pause.
-    assert duration < 3
 
 
 @mark_known_issue("a shutdown cancels the search for nested mounts, so each entry may have one")

@@ -82,6 +82,24 @@ TEST_F(CallTimerTest, PathResolutionSharesOneTimeout) {
   }
 }
 
+TEST_F(CallTimerTest, PauseOfTheDaemonCountsTowardTheTimeoutOfQueuedRequests) {
+  const std::map<Duration, Duration> timeouts_by_pause{
+      {500ms, kTimeout}, {40s, 15s}, {54s, 8s}, {1h, kTimeout}};
+  for (const auto& [pause, expected_timeout] : timeouts_by_pause) {
+    timer_.record_heartbeat(now_ += 1h);
+    const TimePoint start_time = now_ += pause;
+    EXPECT_FALSE(serve_request(1, {FUSE_GETATTR, kFile, kEndlessStall}));
+    EXPECT_EQ(now_ - start_time, expected_timeout);
+  }
+}
+
+TEST_F(CallTimerTest, CallThatBeginsAfterAPauseOfTheDaemonHasItsWholeTimeout) {
+  timer_.record_heartbeat(now_);
+  now_ += 40s;
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE}));
+  EXPECT_TRUE(serve_request(1, {FUSE_WRITE, kFile, kTimeout - 1s}));
+}
+
 TEST_F(CallTimerTest, StallsOfOnePathShareOneTimeoutAcrossPromptRequests) {
   ASSERT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
   ASSERT_TRUE(serve_call(1, make_walk(2, 20, 300ms)));
