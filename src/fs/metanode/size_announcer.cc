@@ -4,23 +4,6 @@
 #include "fs/client/holder_calls.h"
 
 namespace gyrefs::fs {
-namespace {
-
-// A watcher is slow if this many consecutive announcements have taken this long, without the time that it has
-// needed for its kernel. One pause delays only those that are in flight.
-constexpr uint32_t kSlowAnswerCount = 4 * SizeAnnouncer::kMaxPendingCount;
-constexpr Duration kSlowAnswerLatency = 50ms;
-
-// If many watchers seem slow, the cause is the metanode or the whole network.
-void add_slow_watchers(const SizeState& state, proto::SizeNotice& notice) {
-  for (const auto& [node, count] : state.slow_answer_counts) {
-    if (count >= kSlowAnswerCount) notice.add_slow_watchers(node);
-  }
-  if (static_cast<size_t>(notice.slow_watchers_size()) > 1 + state.watchers.size() / 4)
-    notice.clear_slow_watchers();
-}
-
-}  // namespace
 
 Task<> SizeAnnouncer::announce_size(InodeId id, std::shared_ptr<SizeState> state, Incarnation caller,
                                     SizeVersion version, FileTime change_time) {
@@ -60,7 +43,12 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
   proto::SizeNotice notice = state->make_notice(id, state->sent_version.generation);
   notice.set_size(state->size);
   state->shown_time.serialize(notice);
-  add_slow_watchers(*state, notice);
+  for (const Incarnation node :
+       state->watcher_delays.list_slow_watchers(context_.membership.get_view(), state->watchers.size())) {
+    notice.add_slow_watchers(node);
+    notice.set_has_many_watchers(state->watchers.size() >= WatcherDelays::kManyWatcherCount &&
+                                 GYREFS_GUARD(slow_watcher_marker));
+  }
   for (auto watcher = state->watchers.begin(); watcher != state->watchers.end();) {
     if (const Incarnation node = watcher++->first; !context_.is_active(node)) state->remove_watcher(node);
   }
@@ -87,18 +75,28 @@ void SizeAnnouncer::start_announcement(InodeId id, const std::shared_ptr<SizeSta
   tasks_.spawn(run_announcement(state, std::move(nodes), std::move(notice)));
 }
 
+std::vector<WatcherDelays::Answer> SizeAnnouncer::list_answers(const std::set<Incarnation>& nodes,
+                                                               const SizeNotifier::Replies& replies) const {
+  std::vector<WatcherDelays::Answer> answers;
+  answers.reserve(nodes.size());
+  for (const auto& reply : replies) {
+    answers.push_back({reply.node(), context_.holders.get_last_latency(reply.node()) -
+                                         reply.handling_microseconds() * 1us});
+  }
+  if (answers.size() == nodes.size()) return answers;
+  for (const Incarnation node : nodes) {
+    if (!context_.is_active(node)) answers.push_back({node});
+  }
+  return answers;
+}
+
 Task<> SizeAnnouncer::run_announcement(std::shared_ptr<SizeState> state, std::set<Incarnation> nodes,
                                        proto::SizeNotice notice) {
   const TimePoint start_time = context_.runtime.get_time();
-  for (const auto& reply : co_await notifier_.notify_nodes(nodes, notice)) {
-    if (context_.holders.get_last_latency(reply.node()) - reply.handling_microseconds() * 1us >=
-        kSlowAnswerLatency) {
-      ++state->slow_answer_counts[reply.node()];
-    } else {
-      state->slow_answer_counts.erase(reply.node());
-    }
-    state->update_watcher(reply);
-  }
+  const SizeNotifier::Replies replies = co_await notifier_.notify_nodes(nodes, notice);
+  state->watcher_delays.record_announcement(list_answers(nodes, replies), context_.membership.get_view(),
+                                            start_time, context_.runtime.get_time());
+  for (const auto& reply : replies) state->update_watcher(reply);
   const SizeVersion version{notice.generation(), notice.size()};
   state->announced = std::max(state->announced, version);
   state->announced_time = std::max(state->announced_time, FileTime::parse(notice));

@@ -29,6 +29,8 @@ class SizeAnnouncer {
   // Starts an announcement if the limits allow it, and otherwise waits until they may.
   Task<> try_to_start_announcement(InodeId id, std::shared_ptr<SizeState> state);
   void start_announcement(InodeId id, const std::shared_ptr<SizeState>& state);
+  std::vector<WatcherDelays::Answer> list_answers(const std::set<Incarnation>& nodes,
+                                                  const SizeNotifier::Replies& replies) const;
   Task<> run_announcement(std::shared_ptr<SizeState> state, std::set<Incarnation> nodes,
                           proto::SizeNotice notice);
 
