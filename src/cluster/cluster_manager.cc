@@ -85,16 +85,21 @@ class ClusterManager::Implementation {
     service_.add_method(this, &Implementation::forward_to_term<Request, Reply>);
   }
 
+  // Polls the votes for a request that has found no leader. If `holds_request`, waits for a term meanwhile,
+  // so that the request is answered as soon as this process wins.
+  Task<std::shared_ptr<LeaderTerm>> wait_for_election(bool holds_request = true) {
+    if (!election_.is_eligible()) co_return nullptr;
+    const TimePoint deadline =
+        environment_.runtime.get_time() + LeaseTiming(environment_.config).base_period / 10;
+    election_.poll_votes_until(deadline);
+    if (!holds_request) co_return nullptr;
+    co_return co_await election_.wait_for_term(deadline);
+  }
+
   template <typename Request, typename Reply>
   Task<Result<Reply>> forward_to_term(const Request& request, rpc::CallContext&) {
     std::shared_ptr<LeaderTerm> term = election_.get_serving_term();
-    if (term == nullptr && election_.is_eligible()) {
-      // The request waits, so that it is answered as soon as this process wins an election.
-      const TimePoint deadline =
-          environment_.runtime.get_time() + LeaseTiming(environment_.config).base_period / 10;
-      election_.poll_votes_until(deadline);
-      if (!kIsOrderDependent<Request>) term = co_await election_.wait_for_term(deadline);
-    }
+    if (term == nullptr) term = co_await wait_for_election(!kIsOrderDependent<Request>);
     if (term == nullptr) co_return make_not_leader_error();
     co_return co_await term->handle(request);
   }
@@ -106,7 +111,12 @@ class ClusterManager::Implementation {
     } else {
       record_waiting_node(request.member().join_id());
     }
-    return forward_to_term<proto::JoinClusterRequest, proto::JoinClusterReply>(request, context);
+    if (election_.get_serving_term() != nullptr || !GYREFS_GUARD(held_join))
+      co_return co_await forward_to_term<proto::JoinClusterRequest, proto::JoinClusterReply>(request,
+                                                                                             context);
+    // Another manager may admit the sender meanwhile, which may even leave again. So it repeats its request.
+    if (co_await wait_for_election() == nullptr) co_return make_not_leader_error();
+    co_return proto::JoinClusterReply();
   }
 
   Task<Result<proto::RenewMemberLeaseReply>> handle_renewal(const proto::RenewMemberLeaseRequest& request,

@@ -1,11 +1,15 @@
 #include "cluster/cluster_record.h"
 
+#include "base/guard.h"
 #include "cluster/view_codec.h"
 
 namespace gyrefs::cluster {
 namespace {
 
 constexpr int kRoundShift = 32;
+// Every commit writes the stored deltas again. The size has room for new write counters of 1,000 disks.
+constexpr size_t kMaxStoredDeltaCount = 4;
+constexpr size_t kMaxStoredDeltaSize = 64 * kKiB;
 
 }  // namespace
 
@@ -20,6 +24,7 @@ RecordValue decode_record(const block::VersionedValue& stored) {
   record.owner = message.owner();
   record.view = *std::move(view);
   record.lease_duration = Duration(message.lease_duration());
+  record.recent_deltas.assign(message.recent_deltas().begin(), message.recent_deltas().end());
   return record;
 }
 
@@ -44,12 +49,20 @@ Task<Result<RecordValue>> ClusterRecord::reserve() {
   }
 }
 
-Task<Status> ClusterRecord::write(CandidateId owner, const ClusterView& view) {
+Task<Status> ClusterRecord::write(CandidateId owner, const ClusterView& view, const ViewDeltas& deltas) {
   proto::ClusterRecordValue message;
   message.set_owner(owner);
   message.set_loss_count(loss_count_);
   message.set_lease_duration(lease_duration_.count());
   *message.mutable_view() = encode_view(view);
+  const size_t size_limit = std::min<size_t>(message.ByteSizeLong() + kMaxStoredDeltaSize,
+                                             block::VersionedStore::kMaxValueSize / 2);
+  size_t size = message.ByteSizeLong();
+  auto first = deltas.end();
+  while (first != deltas.begin() && static_cast<size_t>(deltas.end() - first) < kMaxStoredDeltaCount &&
+         (size += std::prev(first)->ByteSizeLong()) <= size_limit && GYREFS_GUARD(stored_deltas))
+    --first;
+  message.mutable_recent_deltas()->Add(first, deltas.end());
   ++version_.counter;
   return client_.write_reserved(kClusterRecordKey, version_, message.SerializeAsString());
 }

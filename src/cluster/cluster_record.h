@@ -1,7 +1,10 @@
 #pragma once
 
+#include <deque>
+
 #include "block/client/versioned_client.h"
 #include "cluster/cluster_view.h"
+#include "proto/cluster.pb.h"
 
 namespace gyrefs::cluster {
 
@@ -10,6 +13,9 @@ using CandidateId = uint64_t;
 constexpr CandidateId kNoCandidate = 0;
 
 constexpr block::BlockKey kClusterRecordKey{block::KeySpace::kClusterRecord, 0, 0};
+
+// Consecutive changes of the view, oldest first.
+using ViewDeltas = std::deque<proto::ClusterViewDelta>;
 
 struct RecordValue {
   // The process that has the cluster manager role. kNoCandidate in a fresh cluster and after a resignation.
@@ -21,6 +27,8 @@ struct RecordValue {
   bool may_be_outdated = false;
   // That loss left no complete replica.
   bool has_total_loss = false;
+  // With them, the next term need not send the whole view to a member that has missed the last commits.
+  ViewDeltas recent_deltas{};
 };
 
 // The view is empty if `stored` is absent or malformed.
@@ -35,8 +43,9 @@ class ClusterRecord {
   // Fails with kSuperseded if another proposer keeps outbidding this one.
   Task<Result<RecordValue>> reserve();
   // Commits a value under the ballot of the last reserve. Success also proves that no other proposer had
-  // completed a later reserve when the call began. After a failure the value is in doubt.
-  Task<Status> write(CandidateId owner, const ClusterView& view);
+  // completed a later reserve when the call began. After a failure the value is in doubt. The newest
+  // of `deltas`, which lead to `view`, are stored with it.
+  Task<Status> write(CandidateId owner, const ClusterView& view, const ViewDeltas& deltas);
 
  private:
   Runtime& runtime_;

@@ -4,9 +4,20 @@
 #include "cluster/leader_term.h"
 
 #include "block/placement.h"
+#include "cluster/record_restoration.h"
 #include "cluster/token_shards.h"
 
 namespace gyrefs::cluster {
+
+namespace {
+
+// The owner of a restored record is unknown, and may have resigned without waiting for the end of its lease.
+bool is_takeover(const Candidate& candidate, CandidateId owner, const ClusterView& view) {
+  return owner != candidate.id && owner != kNoCandidate && owner != kUnknownCandidate &&
+         view.find_active_member(candidate.server.get_incarnation()) != nullptr;
+}
+
+}  // namespace
 
 Status make_not_leader_error() { return make_error(ClusterError::kNotLeader); }
 
@@ -15,8 +26,9 @@ LeaderTerm::LeaderTerm(const Environment& environment, const Candidate& candidat
     : environment_(environment),
       candidate_(candidate),
       timing_(environment.config),
-      committer_(environment, candidate.record, candidate.id, *this, std::move(record.view), lease_end),
-      leases_(environment, view_),
+      committer_(environment, candidate.record, candidate.id, *this, std::move(record.view),
+                 std::move(record.recent_deltas), lease_end),
+      leases_(environment, view_, is_takeover(candidate, record.owner, view_)),
       stamps_(environment, view_.stamp),
       admission_(environment, candidate.rpc, view_, leases_),
       joins_(environment),

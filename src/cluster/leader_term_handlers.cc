@@ -121,7 +121,8 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
       disk, {std::min(request.cpu_percent() / 100.0, 1.0), {request.write_rate(), request.read_rate()}});
   stamps_.record_acknowledgement(disk, stamp_id.epoch);
   const DiskReport report{request.boot_id(), Duration(request.latency()), request.write_counter()};
-  reply.set_lease_duration(leases_.renew_disk(disk, report, request.fence_epoch()).count());
+  reply.set_lease_duration(
+      leases_.renew_disk(disk, report, request.fence_epoch(), committer_.get_lease_end()).count());
   if (leases_.is_fencing() || view_.disks[disk] != leases_.get_disks().get_states()[disk])
     committer_.request_commit();
   // The writers of a disk that is out of service have abandoned their writes.

@@ -8,14 +8,18 @@
 
 namespace gyrefs::cluster {
 
-LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
+LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view, bool is_takeover)
     : environment_(environment),
       timing_(environment.config),
+      is_takeover_(is_takeover),
       fence_epoch_(std::max<Epoch>(view.epoch, 1)),
       completed_fence_epoch_(view.epoch),
       disks_(environment, view.disks) {
   const TimePoint now = environment_.runtime.get_time();
-  disk_leases_.resize(disks_.get_states().size(), {.end = now + add_drift_margin(timing_.disk.duration)});
+  const TimePoint latest_end =
+      is_takeover ? now + add_drift_margin(get_max_lease_excess(timing_)) : TimePoint::max();
+  disk_leases_.resize(disks_.get_states().size(),
+                      {.end = std::min(latest_end, now + add_drift_margin(timing_.disk.duration))});
   for (DiskId disk = 0; disk < view.disks.size(); ++disk) {
     const DiskState& state = view.disks[disk];
     if (state.is_up()) missing_disks_.insert(disk);
@@ -28,6 +32,7 @@ LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view)
     if (member.state == MemberState::kActive) add_member(incarnation, view, 0);
     if (member.state == MemberState::kExpelled) fences_[incarnation] = {view.epoch, now};
   }
+  for (auto& [incarnation, lease] : members_) lease.end = std::min(lease.end, latest_end);
 }
 
 void LeaseTable::add_member(Incarnation incarnation, const ClusterView& view, Epoch acknowledged_epoch) {
@@ -94,6 +99,12 @@ void LeaseTable::record_renewal(LeaseState& lease) {
   lease.has_renewed = true;
 }
 
+Duration LeaseTable::limit_grant(Duration duration, TimePoint leader_lease_end) const {
+  if (!GYREFS_GUARD(lease_excess)) return duration;
+  return std::min(duration,
+                  leader_lease_end - environment_.runtime.get_time() + get_max_lease_excess(timing_));
+}
+
 Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end) {
   const auto entry = members_.find(incarnation);
   if (entry == members_.end()) return {};
@@ -107,7 +118,8 @@ Duration LeaseTable::renew_member(Incarnation incarnation, Epoch view_epoch, Tim
   if ((GYREFS_GUARD(renewal_fence_epoch) && is_blocking_fence) || !lease.expulsion_reason.empty()) return {};
   const TimePoint now = environment_.runtime.get_time();
   const bool is_bounded = lease.role == MemberRole::kManager;
-  const Duration duration = is_bounded ? leader_lease_end - now : timing_.node.duration;
+  const Duration duration =
+      is_bounded ? leader_lease_end - now : limit_grant(timing_.node.duration, leader_lease_end);
   lease.end = std::max(lease.end, now + add_drift_margin(duration));
   record_renewal(lease);
   return duration;
@@ -118,7 +130,8 @@ void LeaseTable::record_program_version(Incarnation incarnation, const std::stri
     entry->second.program_version = version;
 }
 
-Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch) {
+Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch,
+                                TimePoint leader_lease_end) {
   LeaseState& lease = disk_leases_.at(disk);
   missing_disks_.erase(disk);
   lease.acknowledged_epoch = std::max(lease.acknowledged_epoch, fence_epoch);
@@ -126,9 +139,10 @@ Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fen
   disks_.record_report(disk, report, is_granted);
   if (!is_granted) return {};
   GYREFS_CHECK_INVARIANT(I2, fence_epoch >= completed_fence_epoch_);
-  lease.end = environment_.runtime.get_time() + add_drift_margin(timing_.disk.duration);
+  const Duration duration = limit_grant(timing_.disk.duration, leader_lease_end);
+  lease.end = std::max(lease.end, environment_.runtime.get_time() + add_drift_margin(duration));
   record_renewal(lease);
-  return timing_.disk.duration;
+  return duration;
 }
 
 void LeaseTable::request_expulsion(Incarnation incarnation, std::string reason, bool has_lease) {
@@ -139,13 +153,27 @@ void LeaseTable::request_expulsion(Incarnation incarnation, std::string reason, 
   if (!has_lease || !GYREFS_GUARD(expulsion_wait)) lease.end = TimePoint::min();
 }
 
+bool LeaseTable::have_most_nodes_renewed() const {
+  int64_t majority = 0;
+  for (const auto& [incarnation, lease] : members_) {
+    if (lease.role == MemberRole::kNode) majority += lease.has_renewed ? 1 : -1;
+  }
+  return majority > 0;
+}
+
 void LeaseTable::advance_renewal_ages(Duration elapsed) {
   const TimePoint now = environment_.runtime.get_time();
+  // The nodes were then waiting for this term. After an outage, each needs its own time to connect again.
+  if (is_takeover_ && term_age_ < 2 * timing_.node.renewal_interval && have_most_nodes_renewed())
+    first_renewal_timeout_ = get_max_lease_excess(timing_);
+  term_age_ += elapsed;
   for (auto& [incarnation, lease] : members_) {
     lease.silence += elapsed;
     if (now < lease.end) continue;
     if (lease.is_superseded) request_expulsion(incarnation, "its process has joined again");
-    if (lease.silence >= timing_.node.duration) request_expulsion(incarnation, "its lease has expired");
+    const bool is_first_renewal = !lease.has_renewed && lease.role == MemberRole::kNode;
+    if (lease.silence >= (is_first_renewal ? first_renewal_timeout_ : timing_.node.duration))
+      request_expulsion(incarnation, "its lease has expired");
   }
   for (LeaseState& lease : disk_leases_) lease.silence += elapsed;
   disks_.advance_time(elapsed, members_.size());

@@ -15,6 +15,12 @@ constexpr const char* kLeaveReason = "it has left";
 // A cluster manager suspects its own network after this time without a request, before a node's lease ends.
 inline Duration get_isolation_timeout(const LeaseTiming& timing) { return timing.base_period * 2 / 5; }
 
+// No lease of a node or block server outlasts that of its cluster manager by more than this. A cluster
+// manager that renews its votes on time can then still grant whole leases.
+inline Duration get_max_lease_excess(const LeaseTiming& timing) {
+  return timing.node.duration - timing.leader.duration + timing.leader.renewal_interval;
+}
+
 // The cluster manager's knowledge of one lease.
 struct LeaseState {
   // It has renewed during this term.
@@ -43,8 +49,9 @@ struct MemberLease : LeaseState {
 // It decides when a member becomes kExpelled and kFenced.
 class LeaseTable {
  public:
-  // Assumes that an earlier term has just renewed every lease.
-  LeaseTable(const Environment& environment, const ClusterView& view);
+  // Assumes that an earlier term has just renewed every lease. In a takeover, a standby has waited for the
+  // end of that term's own lease, so the others end within get_max_lease_excess.
+  LeaseTable(const Environment& environment, const ClusterView& view, bool is_takeover = false);
 
   // A renewal is granted only to a holder that has applied this epoch, or to a member that advances its own.
   Epoch get_fence_epoch() const { return fence_epoch_; }
@@ -66,9 +73,10 @@ class LeaseTable {
   // of a member for which `is_failing` is true does not count either.
   bool is_isolated(Incarnation local_member, const std::function<bool(Incarnation)>& is_failing) const;
 
-  // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`.
+  // Each returns the duration of the granted lease, or zero. A manager's lease ends by `leader_lease_end`,
+  // and any other within get_max_lease_excess after it.
   Duration renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end);
-  Duration renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch);
+  Duration renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch, TimePoint leader_lease_end);
   void record_program_version(Incarnation incarnation, const std::string& version);
 
   // Refuses all later renewals of `incarnation`. `has_lease` is false if its lease is known to have ended.
@@ -91,12 +99,20 @@ class LeaseTable {
 
   void add_member(Incarnation incarnation, const ClusterView& view, Epoch acknowledged_epoch);
   void record_renewal(LeaseState& lease);
+  // Returns the part of `duration` that a term whose own lease ends at `leader_lease_end` may grant now.
+  Duration limit_grant(Duration duration, TimePoint leader_lease_end) const;
+  bool have_most_nodes_renewed() const;
   bool is_ready_for_expulsion(const MemberLease& lease) const;
   // Returns the highest epoch that every active member, and every block server with a lease, has applied.
   Epoch get_enforced_epoch() const;
 
   Environment environment_;
   const LeaseTiming timing_;
+  const bool is_takeover_;
+  // The time for which the cluster manager has run in this term.
+  Duration term_age_{};
+  // The silence after which a node that has not renewed in this term is expelled.
+  Duration first_renewal_timeout_ = timing_.node.duration;
   Epoch fence_epoch_;
   // An upper bound of the epochs of the fences that are complete.
   Epoch completed_fence_epoch_;

@@ -275,6 +275,8 @@ Task<std::unique_ptr<Membership>> join_cluster(Environment environment, rpc::Rpc
       co_await environment.runtime.sleep_for(std::min(delay, environment.config.lease_duration));
       continue;
     }
+    // The manager has won an election while it held the request.
+    if (reply.message.incarnation() == kNoIncarnation) continue;
     Result<ClusterView> view = decode_view(reply.message.view());
     if (!view.ok()) {
       environment.logger.error("ignoring a join reply: {}", std::string(view.status().message()));

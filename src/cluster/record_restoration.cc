@@ -14,8 +14,6 @@ namespace {
 // Each expulsion stores a fence table, so fewer incarnations than this have joined without leaving a trace.
 constexpr Incarnation kIncarnationMargin = 2 * JoinQueue::kMaxMemberCount;
 constexpr Epoch kEpochMargin = Epoch{1} << 32;
-// No process has this id, because candidate ids are odd.
-constexpr CandidateId kUnknownCandidate = 2;
 
 using SurveyResult = Result<proto::SurveyMetadataReply>;
 

@@ -14,6 +14,9 @@ void assign_token_shards(ClusterView& view, const std::set<std::string>& avoided
   }
   const auto is_avoided = [&](const auto& entry) { return avoided_names.contains(std::string(entry.first)); };
   if (!std::ranges::all_of(manager_by_name, is_avoided)) std::erase_if(manager_by_name, is_avoided);
+  // The leader is the busiest manager, and its replacement takes longest.
+  if (manager_by_name.size() > 2)
+    std::erase_if(manager_by_name, [&](const auto& entry) { return entry.second == view.leader; });
   const auto count_shards = [&view](const auto& entry) {
     return std::ranges::count(view.token_shards, entry.second, &TokenShard::server);
   };

@@ -14,14 +14,17 @@ constexpr Duration kCommitIntervalPerMember = 50us;
 }  // namespace
 
 ViewCommitter::ViewCommitter(const Environment& environment, ClusterRecord& record, CandidateId candidate,
-                             ViewPolicy& policy, ClusterView view, TimePoint lease_end)
+                             ViewPolicy& policy, ClusterView view, ViewDeltas deltas, TimePoint lease_end)
     : environment_(environment),
       record_(record),
       candidate_(candidate),
       policy_(policy),
       lease_duration_(LeaseTiming(environment.config).leader.duration),
       lease_(environment.runtime),
-      view_(std::move(view)) {
+      view_(std::move(view)),
+      deltas_(std::move(deltas)) {
+  // The restoration of a record changes its epoch.
+  if (!deltas_.empty() && deltas_.back().epoch() != view_.epoch) deltas_.clear();
   lease_.extend(lease_end - lease_duration_, lease_end);
   changes_.emplace_back([](ClusterView&) {});
 }
@@ -63,7 +66,8 @@ void ViewCommitter::add_deltas(Epoch base_epoch, proto::RenewMemberLeaseReply& r
     *reply.add_deltas() = encode_view(view_);
     return;
   }
-  for (auto delta = first; delta != deltas_.end(); ++delta) *reply.add_deltas() = *delta;
+  for (auto delta = first; delta != deltas_.end() && delta->epoch() <= view_.epoch; ++delta)
+    *reply.add_deltas() = *delta;
 }
 
 bool ViewCommitter::has_pending_changes() const {
@@ -85,8 +89,6 @@ ClusterView ViewCommitter::build_next_view() {
 
 void ViewCommitter::publish_view(ClusterView view) {
   if (view.epoch != view_.epoch) {
-    deltas_.push_back(encode_view_delta(view_, view));
-    if (deltas_.size() > kMaxDeltaCount) deltas_.pop_front();
     policy_.prepare_for_view(view);
     view_ = std::move(view);
     policy_.record_new_view();
@@ -109,8 +111,10 @@ Task<> ViewCommitter::run_commits() {
     ClusterView view = build_next_view();
     // The successor of a resignation waits for no lease, so no leader may remain.
     const bool is_resignation = is_resigning_ && view.leader == kNoIncarnation;
+    if (view.epoch != view_.epoch) deltas_.push_back(encode_view_delta(view_, view));
+    if (deltas_.size() > kMaxDeltaCount) deltas_.pop_front();
     ++started_commit_count_;
-    const Status status = co_await record_.write(is_resignation ? kNoCandidate : candidate_, view);
+    const Status status = co_await record_.write(is_resignation ? kNoCandidate : candidate_, view, deltas_);
     if (!status.ok()) {
       environment_.count_event("probe_cluster_record_outbid");
       break;

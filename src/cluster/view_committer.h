@@ -34,7 +34,7 @@ class ViewCommitter {
   using Change = std::function<void(ClusterView&)>;
 
   ViewCommitter(const Environment& environment, ClusterRecord& record, CandidateId candidate,
-                ViewPolicy& policy, ClusterView view, TimePoint lease_end);
+                ViewPolicy& policy, ClusterView view, ViewDeltas deltas, TimePoint lease_end);
 
   // Commits until the end, starting with a commit that confirms the ballot.
   Task<> run_commits();
@@ -79,8 +79,8 @@ class ViewCommitter {
   std::optional<Outcome> outcome_;
 
   ClusterView view_;
-  // The most recent changes of view_, oldest first.
-  std::deque<proto::ClusterViewDelta> deltas_;
+  // The most recent changes of view_. The last one may belong to the commit in progress.
+  ViewDeltas deltas_;
   std::vector<Change> changes_;
   uint64_t started_commit_count_ = 0;
   uint64_t finished_commit_count_ = 0;

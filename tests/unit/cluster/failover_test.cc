@@ -43,6 +43,7 @@ TEST_P(FailoverTest, NodesKeepTheirLeasesWhenTheLeaderDies) {
   EXPECT_EQ(checker_.run_until(has_lapsed, 20s), Duration::max());
   EXPECT_EQ(get_expulsion_count(), 1);
   EXPECT_EQ(simulator_.get_counter_total("probe_disk_down"), 0);
+  EXPECT_EQ(simulator_.get_counter_total("probe_complete_view_sent"), 0);
 }
 
 TEST_P(FailoverTest, LeaderAndNodeDieTogether) {
@@ -51,6 +52,38 @@ TEST_P(FailoverTest, LeaderAndNodeDieTogether) {
   checker_.run_for(simulator_.get_random_duration(0s, 8s));
   get_leader().get_process().crash(CrashKind::kPowerLoss);
   EXPECT_LT(measure_time_to_fence(node), 7s);
+}
+
+TEST_P(FailoverTest, MachineWithALeaderANodeAndABlockServerIsFencedWithinFiveSeconds) {
+  const Incarnation node = cluster_.get_node(0).get_incarnation();
+  for (SimulatedProcess* process : {&cluster_.get_node(0).get_process(), &get_leader().get_process(),
+                                    get_processes("block-server").front()})
+    process->crash(CrashKind::kPowerLoss);
+  EXPECT_LT(measure_time_to_fence(node), 5s);
+  checker_.run_for(30s);
+  EXPECT_EQ(get_expulsion_count(), 2);
+}
+
+// The leader renews the node's lease until the end of its own.
+TEST_P(FailoverTest, NodeOnTheSideOfAnIsolatedLeaderLosesItsLeaseBeforeItsExpulsion) {
+  const Incarnation node = cluster_.get_node(0).get_incarnation();
+  const std::array side{get_leader().get_host(), cluster_.get_node(0).get_host()};
+  for (SimulatedProcess* process : get_processes("")) {
+    if (std::ranges::count(side, process->get_host()) > 0) continue;
+    for (const std::string& host : side) get_network().partition(host, process->get_host());
+  }
+  EXPECT_LT(measure_time_to_fence(node), 5s);
+}
+
+TEST_P(FailoverTest, NodeThatHasMissedTheLastCommitOfTheLeaderGetsOnlyDeltas) {
+  const Epoch epoch = checker_.get_view().epoch;
+  get_network().partition(get_leader().get_host(), cluster_.get_node(0).get_host());
+  cluster_.add_node();
+  ASSERT_LT(checker_.run_until([&] { return checker_.get_view().epoch > epoch; }, 1s), 1s);
+  get_leader().get_process().crash(CrashKind::kPowerLoss);
+  checker_.run_for(10s);
+  EXPECT_EQ(cluster_.get_node(0).get_membership().get_view().leader, get_leader().get_incarnation());
+  EXPECT_EQ(simulator_.get_counter_total("probe_complete_view_sent"), 0);
 }
 
 TEST_P(FailoverTest, PausedLeaderIsReplacedAndRejoins) {
@@ -131,6 +164,17 @@ TEST_P(FailoverTest, StartAfterACleanShutdownIsQuick) {
   for (Incarnation incarnation = 1; incarnation <= last_incarnation; ++incarnation) {
     EXPECT_LT(measure_time_to_fence(incarnation), 100ms);
   }
+}
+
+TEST_P(FailoverTest, JoinThatAStandbyStillHoldsAddsNoMemberAfterAResignation) {
+  MemberProcess& node = cluster_.add_node();
+  ASSERT_LT(checker_.run_until([&] { return node.is_joined(); }, 1s), 200ms);
+  const Incarnation next_incarnation = checker_.get_view().next_incarnation;
+  node.leave();
+  checker_.run_for(100ms);
+  get_leader().leave();
+  checker_.run_for(10s);
+  EXPECT_EQ(checker_.get_view().next_incarnation, next_incarnation);
 }
 
 TEST_P(FailoverTest, StartAfterACrashOfEverythingFencesAllOldIncarnations) {

@@ -73,8 +73,9 @@ TEST_F(LeaseTableTest, MemberThatLagsOneExpulsionBehindKeepsItsLease) {
 }
 
 TEST_F(LeaseTableTest, BlockServerGetsNoLeaseBeforeItHasAppliedTheFence) {
-  EXPECT_EQ(table_->renew_disk(0, {.boot_id = 1}, previous_epoch_), 0s);
-  EXPECT_GT(table_->renew_disk(0, {.boot_id = 1}, view_.epoch), 0s);
+  const TimePoint leader_lease_end = cluster_.find_leader()->get_process().get_time() + 2s;
+  EXPECT_EQ(table_->renew_disk(0, {.boot_id = 1}, previous_epoch_, leader_lease_end), 0s);
+  EXPECT_GT(table_->renew_disk(0, {.boot_id = 1}, view_.epoch, leader_lease_end), 0s);
 }
 
 }  // namespace

@@ -137,7 +137,7 @@ TEST_P(MembershipTest, AdministratorFetchesTheViewAndExpelsAMember) {
   EXPECT_ERROR(ETIMEDOUT, simulator_.run(fetch_cluster_view(environment, rpc)));
 }
 
-TEST(ClusterStartTest, FreshClusterStartsWithinASecondAndSpreadsTheShards) {
+TEST(ClusterStartTest, FreshClusterStartsWithinASecondAndSpreadsTheShardsOverTheStandbys) {
   Simulator simulator;
   ClusterFixture cluster(simulator);
   const TimePoint start_time = simulator.get_time();
@@ -145,8 +145,8 @@ TEST(ClusterStartTest, FreshClusterStartsWithinASecondAndSpreadsTheShards) {
   EXPECT_LT(simulator.get_time() - start_time, 1s);
   for (const auto& manager : cluster.get_members()) {
     const std::vector<TokenShard>& shards = manager->get_membership().get_view().token_shards;
-    EXPECT_GE(std::ranges::count(shards, manager->get_incarnation(), &TokenShard::server),
-              kTokenShardCount / 3);
+    EXPECT_EQ(std::ranges::count(shards, manager->get_incarnation(), &TokenShard::server),
+              manager.get() == cluster.find_leader() ? 0 : kTokenShardCount / 2);
   }
 }
 
