@@ -45,5 +45,5 @@ The last fault causes no lapse, because no leader exists during it. [Its failure
 ## Not done
 
 - With `patches/writable-shared-mappings.patch`, a descriptor with a writable mapping fails after a lapse, even if no page was dirty. The daemon does not learn of each writeback that the supervisor fails.
-- A new lock server waits for every lapsed node, also for one that has never taken a lock. A flag in the cluster record, committed before a node's first lock, would avoid that. HDF5 locks each file, so few compute nodes would gain.
+- A new lock server waited for every lapsed node, also for one that had never taken a lock. [Intents](lock-intents.md) ended that later.
 - An unmount during a lapse tells the leader only if it is reachable within one lease period. Otherwise the locks stay held until the timeout.

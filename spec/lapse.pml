@@ -3,7 +3,7 @@
  * A contender requests the lock, and the lock server may be replaced. See README.md.
  *
  * Guards: -DNO_OUTCOME_CHECK, -DNO_RECOVERY_WAIT, -DNO_EVIDENCE_RETENTION, -DNO_LOCK_RETENTION, -DNO_REBUILD_WAIT,
- * -DNO_CLAIM_WAIT, -DNO_SUCCESSOR_CHECK.
+ * -DNO_CLAIM_WAIT, -DNO_SUCCESSOR_CHECK, -DNO_INTENT_WAIT, -DNO_COMPLETENESS_CHECK.
  */
 
 #define INCARNATION_COUNT 3
@@ -39,6 +39,10 @@ bool is_unreported[INCARNATION_COUNT];
 bool is_server_replaced;
 bool has_contender_lock;
 
+/* The manager that replaces the lock server. An incarnation sends kIntentsComplete before it inherits the lock. */
+bool has_complete_intents[INCARNATION_COUNT];
+bool has_intent[INCARNATION_COUNT];
+
 /* The specification. */
 bool expected_value = true;
 
@@ -51,10 +55,23 @@ bool expected_value = true;
 #define HOLDS(index) (is_holder[index] && (index >= recovered_count || is_lapsed[index]))
 #endif
 
+#ifdef NO_COMPLETENESS_CHECK
+#define MAY_CONFLICT(index) has_intent[index]
+#else
+#define MAY_CONFLICT(index) (has_intent[index] || !has_complete_intents[index])
+#endif
+
+#ifdef NO_INTENT_WAIT
+#define IS_INTENT_CONFIRMED true
+#else
+#define IS_INTENT_CONFIRMED has_intent[incarnation]
+#endif
+
 #ifdef NO_REBUILD_WAIT
 #define IS_AWAITED(index) (is_unreported[index] && index >= recovered_count)
 #else
-#define IS_AWAITED(index) (is_unreported[index] && (index >= recovered_count || is_lapsed[index]))
+#define IS_AWAITED(index) \
+  (is_unreported[index] && (index >= recovered_count || (is_lapsed[index] && MAY_CONFLICT(index))))
 #endif
 
 #define BLOCKS(index) (HOLDS(index) || IS_AWAITED(index))
@@ -140,7 +157,7 @@ end:
      }
   :: atomic { IS_RESUMING && !has_sent_claim -> has_sent_claim = true; is_claim_in_flight = true }
   :: atomic {
-       IS_RESUMING && outcome != IN_DOUBT && has_sent_claim && IS_CLAIM_CONFIRMED ->
+       IS_RESUMING && outcome != IN_DOUBT && has_sent_claim && IS_CLAIM_CONFIRMED && IS_INTENT_CONFIRMED ->
        end_lapses();
        is_serving = true
      }
@@ -177,6 +194,13 @@ end:
        is_server_replaced = true;
        FOR_ALL(index) { is_holder[index] = false; is_unreported[index] = index <= incarnation }
      }
+  /* The manager has joined after the first incarnation got its lock, so that intent precedes kIntentsComplete. */
+  :: atomic {
+       IS_ACTIVE && !has_complete_intents[incarnation] ->
+       has_complete_intents[incarnation] = true;
+       has_intent[incarnation] = incarnation == 0
+     }
+  :: atomic { IS_ACTIVE && has_complete_intents[incarnation] && has_sent_claim -> has_intent[incarnation] = true }
   /* The active incarnation reports to the new server. */
   :: atomic {
        IS_ACTIVE && is_unreported[incarnation] ->

@@ -116,6 +116,9 @@ Task<> Node::run_incarnations() {
       if (lapse_) {
         tasks.spawn(resume_session(*instance));
       } else {
+        // If the reply to a join was lost, the session has a lapsed incarnation that has never run.
+        if (GYREFS_GUARD(unknown_predecessor))
+          tasks.spawn(membership->finish_resumption(/*has_resumed=*/false));
         start_serving(*instance);
       }
       co_await membership->wait_until_expelled();

@@ -2,6 +2,7 @@
 
 #include "runtime/combinators.h"
 #include "token/deadlock_detector.h"
+#include "token/lock_intents.h"
 #include "token/mode_ranges.h"
 #include "token/pending_calls.h"
 
@@ -33,6 +34,7 @@ class LockClient::Implementation : ShardClient::Handler {
       : environment_(environment),
         shards_(environment, membership, server, StreamEndpoint::kLockClient, *this),
         calls_(environment, shards_),
+        intents_(environment, membership, shards_, std::bind_front(&Implementation::has_file_owner, this)),
         deadlocks_(environment.runtime, membership.get_incarnation(), shards_,
                    std::bind_front(&Implementation::has_process_locks, this)),
         tasks_(environment.tasks) {}
@@ -84,6 +86,7 @@ class LockClient::Implementation : ShardClient::Handler {
     owner.is_description_lock = request.is_description_lock;
     owner.is_closed = lock.is_closed;
     reclaiming_owners_.insert(key);
+    co_await declare_intent(lock, ranges);
     const std::vector<Status> results = co_await collect_all(environment_.runtime, std::move(requests));
     const bool is_complete = std::ranges::all_of(results, &Status::ok);
     lock.range = kWholeRange;
@@ -111,6 +114,7 @@ class LockClient::Implementation : ShardClient::Handler {
   }
 
   Task<> inherit_locks(std::vector<HeldLocks> locks) {
+    std::vector<Task<>> declarations;
     for (auto& [lock, ranges] : locks) {
       Owner& owner = owners_[get_owner_key(lock)];
       owner.held = std::move(ranges);
@@ -119,7 +123,9 @@ class LockClient::Implementation : ShardClient::Handler {
       owner.is_description_lock = lock.is_closed != nullptr;
       owner.is_closed = lock.is_closed;
       owner.held.send_claims(shards_, make_message(MessageType::kClaim, lock));
+      declarations.push_back(declare_intent(lock, owner.held));
     }
+    co_await run_all(environment_.runtime, std::move(declarations));
     if (!locks.empty() && GYREFS_GUARD(inherited_lock_claim)) co_await wait_for_servers(0);
   }
 
@@ -168,7 +174,19 @@ class LockClient::Implementation : ShardClient::Handler {
     return entry != owners_.end() && entry->second.held.get_ranges(lock.mode).contains(lock.range);
   }
 
+  bool has_file_owner(LockedFile file) const {
+    const auto entry = owners_.lower_bound({file.first, file.second, 0});
+    return entry != owners_.end() && LockedFile(std::get<0>(entry->first), std::get<1>(entry->first)) == file;
+  }
+
+  Task<> declare_intent(const FileLock& lock, const ModeRanges& ranges) {
+    return intents_.declare_intent({lock.inode, lock.family}, ranges.get_ranges(TokenMode::kWrite).is_empty()
+                                                                  ? TokenMode::kRead
+                                                                  : TokenMode::kWrite);
+  }
+
   Task<Status> request_lock(FileLock lock, Event* cancellation, TimePoint deadline) {
+    co_await intents_.declare_intent({lock.inode, lock.family}, lock.mode);
     if (environment_.runtime.get_time() >= deadline) co_return make_error(EIO, "the lock request timed out");
     TokenMessage request = make_message(MessageType::kAcquire, lock);
     request.policy = cancellation != nullptr ? AcquirePolicy::kWait : AcquirePolicy::kIfUncontended;
@@ -256,6 +274,7 @@ class LockClient::Implementation : ShardClient::Handler {
   }
 
   void handle_message(const TokenMessage& answer) override {
+    if (answer.type == MessageType::kIntent) return intents_.handle_confirmation(answer);
     if (answer.type == MessageType::kCloseCheck) return tasks_.spawn(answer_close_check(answer));
     if (answer.type == MessageType::kDeadlockProbe) {
       if (const auto entry = owners_.find(get_owner_key(answer)); entry != owners_.end())
@@ -300,6 +319,7 @@ class LockClient::Implementation : ShardClient::Handler {
   Environment environment_;
   ShardClient shards_;
   PendingCalls calls_;
+  IntentClient intents_;
   std::map<OwnerKey, Owner> owners_;
   std::set<OwnerKey> reclaiming_owners_;
   Condition reclaim_finished_;

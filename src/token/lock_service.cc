@@ -58,6 +58,11 @@ std::vector<WaiterDescription> LockService::list_waiters() const {
 
 void LockService::handle_message(Incarnation client, const TokenMessage& message) {
   const FileKey key{message.inode, message.family};
+  if (message.type == MessageType::kIntent || message.type == MessageType::kIntentsComplete) {
+    intents_.apply_message(client, message);
+    if (message.request_id != 0) shards_.send(client, message);
+    return;
+  }
   if (message.type == MessageType::kCloseCheck) {
     const auto check = close_checks_.find(message.request_id);
     if (check != close_checks_.end() && check->second.holder == OwnerKey(client, message.owner))
@@ -113,6 +118,7 @@ void LockService::handle_message(Incarnation client, const TokenMessage& message
 }
 
 void LockService::handle_view_change() {
+  intents_.remove_clients([this](Incarnation client) { return shards_.is_released(client, {}); });
   for (auto entry = files_.begin(); entry != files_.end();) {
     auto& [key, file] = *entry++;
     std::erase_if(file.waiters, [&](const Waiter& waiter) { return !shards_.is_active(waiter.client); });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/guard.h"
+#include "token/lock_intents.h"
 #include "token/range_table.h"
 #include "token/revocable_locks.h"
 #include "token/shard_server.h"
@@ -63,7 +64,9 @@ class LockService : ShardServer::Handler {
     return cluster::MemberState::kRecovered;
   }
   bool is_kept_during_lapse(TokenKind) const override { return GYREFS_GUARD(lapsed_lock); }
-  bool waits_for_lapses() const override { return GYREFS_GUARD(lapsed_lock_rebuild); }
+  bool waits_for_lapse(Incarnation member, const TokenMessage& request) const override {
+    return intents_.may_conflict(member, request) && GYREFS_GUARD(lapsed_lock_rebuild);
+  }
 
   void add_request(File& file, Incarnation client, const TokenMessage& request);
   // Answers a kFindConflict, or a kAcquire that does not wait. `checked_holder` is known to be open.
@@ -82,6 +85,7 @@ class LockService : ShardServer::Handler {
 
   Environment environment_;
   ShardServer shards_;
+  IntentTable intents_;
   std::map<FileKey, File> files_;
   RevocableLocks revocable_locks_{kMaxRevocableRangeCount};
   std::list<std::pair<Incarnation, TokenMessage>> deferred_reclaims_;

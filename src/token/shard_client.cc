@@ -17,7 +17,7 @@ ShardClient::ShardClient(const Environment& environment, cluster::Membership& me
 }
 
 uint64_t ShardClient::send(TokenMessage message) {
-  const Incarnation server = shards_[get_shard_index(message.inode)].server;
+  const Incarnation server = get_server(message.inode);
   return streams_.send(server, std::move(message));
 }
 
@@ -39,7 +39,8 @@ void ShardClient::adopt_shard(size_t shard_index, cluster::TokenShard shard) {
 
 void ShardClient::receive_message(Incarnation server, const TokenMessage& message) {
   if (message.type != MessageType::kSynchronize) {
-    if (!GYREFS_GUARD(old_token_server) || shards_[get_shard_index(message.inode)].server == server)
+    if (message.type == MessageType::kIntent || !GYREFS_GUARD(old_token_server) ||
+        get_server(message.inode) == server)
       handler_.handle_message(message);
   } else if (message.shard_index < shards_.size()) {
     adopt_shard(message.shard_index, {server, message.shard_epoch});

@@ -22,6 +22,11 @@ class ShardClient {
 
   // Returns the sequence number of the message in the stream to the shard's server.
   uint64_t send(TokenMessage message);
+  // For the messages of IntentClient, which belong to no shard.
+  void send_to_manager(Incarnation manager, TokenMessage message) {
+    streams_.send(manager, std::move(message));
+  }
+  Incarnation get_server(InodeId inode) const { return shards_[get_shard_index(inode)].server; }
   size_t get_shard_count() const { return shards_.size(); }
   size_t get_shard_index(InodeId inode) const { return token::get_shard_index(inode, shards_.size()); }
 

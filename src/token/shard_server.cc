@@ -108,14 +108,13 @@ void ShardServer::advance_rebuild(Shard& shard) {
   if (!shard.is_assigned) return;
   cluster::MemberState state = cluster::MemberState::kRecovered;
   for (const Incarnation member : shard.unreported_members) {
-    const bool is_awaited = membership_.get_view().is_lapsed(member) && handler_.waits_for_lapses();
-    const cluster::MemberState member_state =
-        is_awaited ? cluster::MemberState::kExpelled : membership_.get_view().get_state(member);
+    const cluster::MemberState member_state = membership_.get_view().get_state(member);
     if (member_state != cluster::MemberState::kActive && !GYREFS_GUARD(rebuild_gate)) continue;
     state = std::min(state, member_state);
     if (state == cluster::MemberState::kActive) break;
   }
-  if (std::exchange(shard.rebuild_state, state) == state) return;
+  // In the last state, a lapse may have ended.
+  if (std::exchange(shard.rebuild_state, state) == state && state != cluster::MemberState::kRecovered) return;
   if (state == cluster::MemberState::kRecovered) {
     std::erase_if(shard.unreported_members, [&](Incarnation member) {
       const cluster::ClusterView& view = membership_.get_view();
@@ -133,7 +132,10 @@ void ShardServer::advance_rebuild(Shard& shard) {
 }
 
 bool ShardServer::can_serve(const Shard& shard, const TokenMessage& request) const {
-  return shard.rebuild_state >= handler_.get_release_state(request.kind);
+  return shard.rebuild_state >= handler_.get_release_state(request.kind) &&
+         std::ranges::none_of(shard.unreported_members, [&](Incarnation member) {
+           return membership_.get_view().is_lapsed(member) && handler_.waits_for_lapse(member, request);
+         });
 }
 
 void ShardServer::answer_view_barriers() {

@@ -22,8 +22,8 @@ class ShardServer {
     virtual cluster::MemberState get_release_state(TokenKind kind) const = 0;
     // True if a member that has reached that state keeps them while it is lapsed.
     virtual bool is_kept_during_lapse(TokenKind kind) const = 0;
-    // True if every request waits for the end of a lapse whose member has not reported.
-    virtual bool waits_for_lapses() const = 0;
+    // True if `request` waits for the end of the lapse of `member`, which has not reported.
+    virtual bool waits_for_lapse(Incarnation member, const TokenMessage& request) const = 0;
   };
 
   ShardServer(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server,

@@ -24,6 +24,8 @@ enum class MessageType : uint8_t {
   kFindConflict,  // Answered with kConflict.
   kBarrier,       // Answered with kDeny, which shows that earlier releases have taken effect.
   kViewBarrier,   // Answered with kDeny once the server has the view of `shard_epoch`, also during a rebuild.
+  kIntentsComplete,  // To any manager: all intents have been sent, and each later one awaits its
+                     // confirmation.
 
   // From a server.
   kSynchronize,  // The sender serves `shard_index` since `shard_epoch`.
@@ -38,6 +40,7 @@ enum class MessageType : uint8_t {
 
   // In both directions.
   kCloseCheck,  // Asks the node of `owner` to release its locks if it is closed. Answered with kCloseCheck.
+  kIntent,  // To the manager `holder`: no lock on the file exceeds `mode`. Echoed unless `request_id` is 0.
   kDeadlockProbe,  // From a client: `owner` waits for this lock. From a server: a request waits for `owner`.
 };
 

@@ -21,7 +21,7 @@ class TokenService : ShardServer::Handler {
   void handle_view_change() override;
   cluster::MemberState get_release_state(TokenKind kind) const override;
   bool is_kept_during_lapse(TokenKind kind) const override;
-  bool waits_for_lapses() const override { return false; }
+  bool waits_for_lapse(Incarnation, const TokenMessage&) const override { return false; }
 
   void release_dead_holders();
   // Runs `update` on the queue of `key`, which is created and deleted as needed.

@@ -68,16 +68,17 @@ class LapseTest : public FileSystemFixture {
     for (SimulatedProcess* manager : cluster_.managers) manager->restart();
   }
   // Returns a file whose locks the standby manager serves.
-  InodeId create_file_of_standby() {
+  InodeId create_file_of_standby(std::string_view prefix = "locked") {
     for (int index = 0;; ++index) {
-      const InodeId inode = metanode_.create_file(fmt::format("locked-{}", index));
+      const InodeId inode = metanode_.create_file(fmt::format("{}-{}", prefix, index));
       const auto& shards = get_view().token_shards;
       if (shards[token::get_shard_index(inode, shards.size())].server != get_view().leader) return inode;
     }
   }
-  const std::string& get_standby_host() const {
-    return cluster_.managers[cluster_.managers[0] == &get_leader() ? 1 : 0]->get_host();
+  SimulatedProcess& get_standby() const {
+    return *cluster_.managers[cluster_.managers[0] == &get_leader() ? 1 : 0];
   }
+  const std::string& get_standby_host() const { return get_standby().get_host(); }
   uint64_t get_counter(std::string_view name) const {
     return node_.get_process().get_metrics().get_counter(name);
   }
@@ -295,6 +296,46 @@ TEST_F(LapseTest, NewLockServerWaitsForALapsedNode) {
   EXPECT_ERROR(EAGAIN, wait_for_result(attempt));
 }
 
+TEST_F(LapseTest, NewLockServerDefersOnlyTheRequestsThatMayConflictWithALapsedNode) {
+  using token::TokenMode;
+  const InodeId shared = create_file_of_standby("shared");
+  const InodeId exclusive = create_file_of_standby("exclusive");
+  const InodeId unlocked = create_file_of_standby("unlocked");
+  ASSERT_OK(node_.run(make_lock(node_, shared, TokenMode::kRead)));
+  ASSERT_OK(node_.run(make_lock(node_, exclusive)));
+  ASSERT_OK(node_.run(make_lock(node_, unlocked)));
+  ASSERT_OK(node_.run(make_lock(node_, unlocked, TokenMode::kNone)));
+  simulator_.run_for(3s);
+  get_standby().crash();
+  begin_lapse();
+  const auto shared_write = metanode_.start(make_lock(metanode_, shared));
+  const auto exclusive_read = observer_.start(make_lock(observer_, exclusive, TokenMode::kRead));
+  EXPECT_OK(observer_.run(make_lock(observer_, shared, TokenMode::kRead)));
+  EXPECT_OK(observer_.run(make_lock(observer_, shared, TokenMode::kNone)));
+  EXPECT_OK(observer_.run(make_lock(observer_, unlocked)));
+  EXPECT_TRUE(get_view().is_lapsed(incarnation_));
+  end_isolation();
+  EXPECT_ERROR(EAGAIN, wait_for_result(shared_write));
+  EXPECT_ERROR(EAGAIN, wait_for_result(exclusive_read));
+  get_standby().restart();
+}
+
+TEST_F(LapseTest, LockWaitsUntilTheNextServerHasItsIntent) {
+  const InodeId locked = create_file_of_standby();
+  const auto request = make_lock(node_, locked);
+  const auto remote_request = make_lock(observer_, locked);
+  network_.partition_one_way(node_.get_host(), get_leader().get_host());
+  const auto attempt = node_.start(request);
+  simulator_.run_for(500ms);
+  get_standby().crash();
+  begin_lapse();
+  const auto remote_attempt = observer_.start(remote_request);
+  simulator_.run_for(3s);
+  end_isolation();
+  EXPECT_NE(wait_for_result(attempt).ok(), wait_for_result(remote_attempt).ok());
+  get_standby().restart();
+}
+
 TEST_F(LapseTest, LapseEndsOnlyAfterTheLockServerHasTheLocksOfTheSuccessor) {
   const InodeId locked = create_file_of_standby();
   ASSERT_OK(node_.run(make_lock(node_, locked)));
@@ -457,6 +498,24 @@ TEST_F(LapseTest, SupervisorOfADeadDaemonEndsALapse) {
   simulator_.run(cluster::release_lease(simulator_.get_environment(), holder));
   simulator_.run_for(1s);
   EXPECT_FALSE(get_view().members.contains(incarnation_));
+}
+
+TEST_F(LapseTest, JoinWhoseReplyIsLostLeavesNoLapse) {
+  node_.shut_down();
+  simulator_.run_for(1s);
+  const Incarnation unused_incarnation = get_view().next_incarnation;
+  // The leader commits the join only after its replies have stopped.
+  for (SimulatedProcess* server : cluster_.block_servers) server->pause();
+  node_.get_process().restart();
+  simulator_.run_for(500ms);
+  hold_replies();
+  for (SimulatedProcess* server : cluster_.block_servers) server->resume();
+  wait_until([&] { return get_view().is_lapsed(unused_incarnation); });
+  simulator_.run_for(2s);
+  network_.heal_all();
+  simulator_.run_for(10s);
+  EXPECT_GT(node_.get_incarnation(), unused_incarnation);
+  EXPECT_FALSE(get_view().is_lapsed(unused_incarnation));
 }
 
 TEST_F(LapseTest, RestartedMachineLeavesNoLapse) {
