@@ -48,3 +48,8 @@ errors, which a covered file may still get). The metanode now fails only a chang
 
 700 real mounts have not been measured. The simulator at first missed the absence of the gate in 150 seeds, because few changes fell into the milliseconds of a creation. Its clients now make
 changes without a pause during one, and it finds that in 2 of 63 seeds.
+
+One run each on three mounts of a busy machine: `tar` of 3,000 small files took 5.4 s live and 5.2 s from a snapshot, a read of 600 MiB 1.4 and 1.7 s, and `rm -r` 11.4 s without a snapshot and 8.1 s with one.
+The creation took 41 ms, and the deletion, which purged all of those files, 0.65 s.
+
+An independent, model-labelled test found no wrong state in 34 snapshots with faults and ENOSPC. It found that a rename onto `.snapshots` succeeded, and hid all snapshots; the metanode now refuses that name.

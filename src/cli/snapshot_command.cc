@@ -31,7 +31,7 @@ Status send_snapshot_command(const std::string& path, const proto::SnapshotComma
   const int error = errno;
   const std::map<int, std::string> messages{
       {EOPNOTSUPP, path + " is not a GyreFS mount"},
-      {EPERM, "only root can create and delete snapshots"},
+      {EPERM, "only root can create and delete snapshots, and only while " + path + " is mounted"},
       {EINVAL, R"(a name must not be empty, "." or "..", and must not contain "/")"},
       {ENAMETOOLONG, "a name has at most 255 bytes"},
       {ENOTDIR, path + " is neither the root of the file system nor the directory of a project"},

@@ -143,6 +143,7 @@ def test_snapshot_is_readable_in_every_way_and_refuses_changes(cluster):
             lambda: os.mkdir(mount / ".snapshots/second"),
             lambda: os.rename(snapshot / "file", mount / "moved"),
             lambda: os.rename(mount / "directory", snapshot / "moved"),
+            lambda: os.rename(mount / "directory", mount / ".snapshots"),
         ]:
             with pytest.raises(OSError) as failure:
                 change()
