@@ -25,6 +25,8 @@ class DirectoryEditor {
  private:
   struct Attempt;
 
+  Task<Result<proto::DirectoryChangeReply>> run_change(Incarnation sender,
+                                                       const proto::DirectoryChangeRequest& request);
   Task<> reserve_metadata(Attempt& attempt);
   Task<Result<bool>> run_attempt(Attempt& attempt);
   // Each fails with kConflict, and changes nothing, if it needs an inode or a token that the attempt
@@ -43,6 +45,8 @@ class DirectoryEditor {
   MetadataReader& metadata_;
   ChangeAdmission& admission_;
   uint32_t allocated_count_ = 0;
+  // By directory and name: set at the end of the first of the creations in progress.
+  std::map<std::pair<InodeId, std::string>, std::shared_ptr<Event>> pending_creations_;
   TaskGroup tasks_;
 };
 

@@ -71,6 +71,31 @@ TEST_F(RacingCreationTest, OneOfManyNodesCreatesTheFileAndNoOtherIsAskedToConfir
   EXPECT_EQ(simulator_.get_counter_total("request_confirmation_count"), 0);
 }
 
+TEST_F(RacingCreationTest, LosersDoNotRevokeTheEntriesOfANodeThatKeepsLookingNamesUp) {
+  while (nodes_.size() < 20)
+    nodes_.emplace_back(simulator_.add_process(fmt::format("racer-{}", nodes_.size())));
+  simulator_.run_for(5s);
+  bool is_finished = false;
+  const auto lookups = observer_.start([&](FileSystem& fs) -> Task<Status> {
+    while (!is_finished) {
+      (co_await fs.lookup(kRootInode, "absent")).IgnoreError();
+      co_await observer_.get_process().sleep_for(10us);
+    }
+    co_return Status();
+  });
+  simulator_.run_for(10ms);
+  const Metrics& metrics = metanode_.get_process().get_environment().metrics;
+  const uint64_t initial_count = metrics.get_counters().at("token_request_count");
+  std::vector<std::shared_ptr<std::optional<Result<Attributes>>>> results;
+  for (TestNode& node : nodes_ | std::views::drop(3)) results.push_back(node.start(create_checkpoint));
+  wait_until(
+      [&] { return std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }); });
+  is_finished = true;
+  wait_until([&] { return lookups->has_value(); });
+  // The attribute token of the directory, and the metanode tokens of this inode and of a later one.
+  EXPECT_EQ(metrics.get_counters().at("token_request_count") - initial_count, 3);
+}
+
 TEST_F(RacingCreationTest, ExistingNameRevokesNoCachedEntry) {
   ASSERT_OK(metanode_.run(create_checkpoint));
   simulator_.run_for(1s);
