@@ -23,6 +23,11 @@ void DirtyWrites::pop_front(size_t count) {
   for (size_t index = 0; index < writes_.size(); ++index) update_summary(index);
 }
 
+void DirtyWrites::omit_times(storage::LogPosition last_sequence) {
+  obsolete_time_sequence_ = last_sequence;
+  for (size_t index = 0; index < writes_.size(); ++index) update_summary(index);
+}
+
 bool DirtyWrites::overlaps(Range range) const {
   if (buffered.in_doubt.overlaps(range)) return true;
   return std::ranges::any_of(writes_, [&](const Write& write) {
@@ -46,7 +51,8 @@ void DirtyWrites::update_summary(size_t index) {
   auto& [record, summary] = writes_[index];
   summary = index == 0 ? proto::DirtyState() : writes_[index - 1].summary;
   summary.set_end(std::max(summary.end(), record.minimum_size()));
-  std::max(FileTime::parse(summary), FileTime::parse(record)).serialize(summary);
+  if (record.sequence() > obsolete_time_sequence_)
+    std::max(FileTime::parse(summary), FileTime::parse(record)).serialize(summary);
   for (const proto::FileMapping& mapping : record.mappings()) {
     if (!mapping.has_region() && !mapping.has_data()) continue;
     summary.set_byte_count(summary.byte_count() + mapping.length());

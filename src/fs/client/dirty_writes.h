@@ -29,6 +29,8 @@ class DirtyWrites {
   storage::LogPosition get_last_position() const {
     return writes_.empty() ? 0 : writes_.back().record.sequence();
   }
+  // The summaries omit the times of the writes up to `last_sequence`, which an explicit time has replaced.
+  void omit_times(storage::LogPosition last_sequence);
   // Returns true if a write changes a byte of `range`.
   bool overlaps(Range range) const;
   const std::deque<Write>& get_writes() const { return writes_; }
@@ -41,6 +43,7 @@ class DirtyWrites {
   void update_summary(size_t index);
 
   std::deque<Write> writes_;
+  storage::LogPosition obsolete_time_sequence_ = 0;
 };
 
 }  // namespace gyrefs::fs

@@ -27,8 +27,13 @@ class AttributeEditor {
  private:
   // Returns true if the file has become shorter.
   Task<Result<bool>> commit_attributes(InodeId id, AttributeChanges changes, Credentials caller);
-  // InodeOwner::commit for the change of a call.
-  Task<Status> commit_change(InodeChange change, LockedInode& inode);
+  // Stores the size and the time of this node's dirty writes in `inode`, so that their flush or replay
+  // changes neither. Returns the sequence of the last one, or 0. The caller has pinned the whole file for
+  // writing.
+  Task<Result<storage::LogPosition>> absorb_dirty_writes(LockedInode& inode, InodeChange& change);
+  // InodeOwner::commit for the change of a call. `absorbed_sequence` is a result of absorb_dirty_writes.
+  Task<Status> commit_change(InodeChange change, LockedInode& inode,
+                             storage::LogPosition absorbed_sequence = 0);
 
   NodeContext context_;
   InodeCache& inodes_;

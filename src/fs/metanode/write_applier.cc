@@ -131,7 +131,9 @@ Task<Status> WriteApplier::add_update(LockedInode& inode, InodeChange& change, U
     } else {
       advance_write_sequence(sender, record.sequence());
     }
-    merged.time = std::max(merged.time, FileTime::parse(record));
+    if (record.sequence() > sender.obsolete_time_sequence() || is_append ||
+        !GYREFS_GUARD(obsolete_write_time))
+      merged.time = std::max(merged.time, FileTime::parse(record));
     merged.minimum_size = std::max(merged.minimum_size, record.minimum_size());
     for (const auto& message : record.preallocations()) {
       merged.preallocations.push_back(Mapping::parse(message));
