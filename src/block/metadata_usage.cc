@@ -4,8 +4,12 @@ namespace gyrefs::block {
 namespace {
 
 // A call keeps its reservation until the metanode has applied it, and by then its bytes are also in the write
-// ring and in the metanode's reservation.
-constexpr int64_t kCallWeight = 3;
+// log. The metanode's reservation then fits into the space between kGrowthLevel and kTransactionLevel.
+constexpr int64_t kCallWeight = 2;
+// With more, the credit of a few busy nodes would keep an area congested.
+constexpr int64_t kMaxUnevenSurplus = 128 * kKiB;
+// No surplus takes these units below kTransactionLevel.
+constexpr int64_t kRequiredTransactionUnitCount = kTransactionLevel - kGrowthLevel;
 
 int64_t get_weight(MetadataUse use) { return use == MetadataUse::kTransaction ? 1 : kCallWeight; }
 
@@ -13,6 +17,12 @@ uint64_t get_reservation_limit(const proto::MetadataUsage& usage, MetadataUse us
   if (use == MetadataUse::kTransaction) return get_level_bytes(usage, kTransactionLevel);
   if (use == MetadataUse::kCompaction) return get_level_bytes(usage, kCompactionLevel);
   return get_level_bytes(usage, use == MetadataUse::kGrowth ? kGrowthLevel : kDeallocationLevel);
+}
+
+// Returns the sum of the reservations for kGrowth that fits while all recovery logs are empty.
+int64_t get_call_budget(const proto::MetadataUsage& usage) {
+  const Range unused{usage.live_bytes() - usage.log_bytes(), get_level_bytes(usage, kGrowthLevel)};
+  return static_cast<int64_t>(unused.get_length()) / kCallWeight;
 }
 
 }  // namespace
@@ -27,6 +37,27 @@ int64_t get_reservable_bytes(const proto::MetadataUsage& usage, MetadataUse use)
   return static_cast<int64_t>(get_reservation_limit(usage, use) - committed_bytes) / get_weight(use);
 }
 
+uint64_t get_max_surplus(const proto::MetadataUsage& usage, MetadataUse use, int64_t added_bytes,
+                         uint64_t sum) {
+  const int64_t free_bytes = get_reservable_bytes(usage, MetadataUse::kGrowth) - added_bytes;
+  // Among many accounts, the even part of the free space would not last until a flush.
+  const auto unused_share = static_cast<int64_t>(Range{sum, get_fair_share(usage)}.get_length());
+  const int64_t minimum_surplus =
+      std::min({unused_share, kMaxUnevenSurplus, (free_bytes - get_call_budget(usage) / 8) / 2});
+  const int64_t call_surplus = std::max(free_bytes / (2 * usage.reservation_count() + 4), minimum_surplus);
+  if (use != MetadataUse::kTransaction || usage.is_nearly_full()) return std::max<int64_t>(call_surplus, 0);
+  // A metanode waits for credit under the lock of its inode, so the congestion of calls must not deny it any.
+  const auto unit_size = static_cast<int64_t>(get_level_bytes(usage, 1));
+  const int64_t transaction_surplus =
+      (get_reservable_bytes(usage, use) - added_bytes - kRequiredTransactionUnitCount * unit_size) /
+      (2 * usage.transaction_owner_count() + 2);
+  return std::max<int64_t>({call_surplus, std::min(transaction_surplus, unit_size), 0});
+}
+
+uint64_t get_fair_share(const proto::MetadataUsage& usage) {
+  return get_call_budget(usage) / (usage.reservation_count() + 4);
+}
+
 bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count) {
   if (use == MetadataUse::kTransaction) return false;
   const uint64_t permanent_bytes = get_permanent_bytes(usage);
@@ -38,9 +69,7 @@ bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_
 }
 
 bool is_congested(const proto::MetadataUsage& usage) {
-  const Range unused{usage.live_bytes() - usage.log_bytes(), get_level_bytes(usage, kGrowthLevel)};
-  return 2 * kCallWeight * get_reservable_bytes(usage, MetadataUse::kGrowth) <
-         static_cast<int64_t>(unused.get_length());
+  return 2 * get_reservable_bytes(usage, MetadataUse::kGrowth) < get_call_budget(usage);
 }
 
 bool accepts_pages(const proto::MetadataUsage& usage) {

@@ -42,6 +42,12 @@ uint64_t get_permanent_bytes(const proto::MetadataUsage& usage);
 // Returns the size of the largest further reservation for `use`, which is negative if the area is
 // overcommitted.
 int64_t get_reservable_bytes(const proto::MetadataUsage& usage, MetadataUse use);
+// Returns the most credit for `use` that one account may get beyond the `sum` that it requires, which is
+// `added_bytes` more than `usage` includes.
+uint64_t get_max_surplus(const proto::MetadataUsage& usage, MetadataUse use, int64_t added_bytes,
+                         uint64_t sum);
+// Returns the bytes that one account for calls may keep while the area is congested.
+uint64_t get_fair_share(const proto::MetadataUsage& usage);
 // True if only a removal can make `byte_count` bytes reservable for `use`. Never true for kTransaction.
 bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count);
 // True if logs and reservations take more than half of the space that the permanent bytes leave for growth.

@@ -106,8 +106,10 @@ class VersionedStore {
   virtual Task<Status> request_credit(MetadataUse use, std::span<const SpaceDemand> demands) = 0;
   // Deletes the reservations of fenced incarnations in every replica set.
   virtual Task<> erase_reservations(ReservationKind kind, std::vector<Range> incarnations) = 0;
-  // True while logs and reservations crowd a metadata area. Callers then flush, checkpoint and trim at once.
+  // True while logs and reservations crowd a metadata area. Callers then checkpoint and trim at once.
   virtual bool is_congested() const = 0;
+  // True if the next call of this incarnation would wait for the release of its own reservations.
+  virtual bool should_release_reservations() const { return false; }
   // True while a catch-up has left blocks out of a full metadata area, so that their first read takes space.
   virtual bool has_deferred_entries() const { return false; }
   // Returns a number of bytes for which the smallest metadata area has space even when it is full.

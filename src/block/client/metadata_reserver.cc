@@ -1,5 +1,9 @@
 #include "block/client/metadata_reserver.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <ranges>
+
 #include "base/guard.h"
 #include "base/timeouts.h"
 #include "block/store_key.h"
@@ -10,8 +14,12 @@ namespace {
 
 // A first request is for this many reservations of its size.
 constexpr uint64_t kInitialSurplusFactor = 64;
-// While an area is congested, credit is idle after this time, and releases within it share a write.
-constexpr Duration kCongestedIdleTime = 10ms;
+// While an area is congested, credit is idle after this time.
+constexpr Duration kCongestedIdleTime = 500ms;
+// Releases within this time share a write.
+constexpr Duration kReleaseDelay = 10ms;
+// The holders of reservations may wait for an unavailable inode, which must not stop the calls for others.
+constexpr Duration kShareTimeout = 1s;
 
 // A nearly full log reports free_page_bytes only while it waits for the leader's grant of page quota.
 bool needs_removal(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count) {
@@ -57,10 +65,75 @@ std::optional<MetadataReservation> MetadataReserver::try_reserve_space(MetadataU
   for (const auto& [account, byte_count] : charges) {
     reservation.take_credit(*account, byte_count);
     account->use_time = environment_.runtime.get_time();
+    account->last_charge = byte_count;
     if (account->credit < account->surplus / 4 && !std::exchange(account->is_prefetching, true))
       tasks_.spawn(prefetch_credit(*account, use));
   }
   return reservation;
+}
+
+uint64_t MetadataReserver::get_lowest_limit(const Account& account, const auto& get_limit) const {
+  uint64_t limit = kInfinity;
+  const auto& usages = quorum_.get_usage_monitor().get_usages();
+  for (const ReplicaSlot& slot : quorum_.get_groups().at(account.replica_set).slots) {
+    if (const auto entry = usages.find(slot.disk); entry != usages.end())
+      limit = std::min(limit, get_limit(entry->second));
+  }
+  return limit;
+}
+
+uint64_t MetadataReserver::get_share(const Account& account) const {
+  if (!quorum_.get_usage_monitor().is_congested()) return kInfinity;
+  return get_lowest_limit(account, [&](const proto::MetadataUsage& usage) {
+    if (!is_congested(usage)) return kInfinity;
+    const bool is_for_calls = account.kind == ReservationKind::kCalls;
+    return is_for_calls ? get_fair_share(usage) : account.held_bytes + account.credit;
+  });
+}
+
+bool MetadataReserver::awaits_release(const Account& account, uint64_t byte_count) const {
+  return account.kind == ReservationKind::kCalls && account.held_bytes > 0 && account.credit < byte_count &&
+         account.held_bytes + byte_count > get_share(account);
+}
+
+bool MetadataReserver::exceeds_fair_share() const {
+  return quorum_.get_usage_monitor().is_congested() && std::ranges::any_of(accounts_, [&](const auto& entry) {
+           return awaits_release(entry.second, entry.second.last_charge);
+         });
+}
+
+// Each of many nodes would otherwise request the space for all of its ranks, and most requests would fail.
+Task<> MetadataReserver::wait_for_shares(const Charges& charges) {
+  const TimePoint deadline = environment_.runtime.get_time() + kShareTimeout;
+  while (true) {
+    const auto blocked = std::ranges::find_if(charges, [&](const Charge& charge) {
+      const Account& account = *charge.account;
+      return account.requested_bytes > 0 ? account.credit < account.requested_bytes + charge.byte_count
+                                         : awaits_release(account, charge.byte_count);
+    });
+    if (blocked == charges.end() || !co_await blocked->account->released.wait_until(deadline)) co_return;
+  }
+}
+
+std::optional<DiskId> MetadataReserver::find_congested_disk(MetadataUse use, const Charges& charges) const {
+  const auto& usages = quorum_.get_usage_monitor().get_usages();
+  uint64_t total_byte_count = 0;
+  std::map<DiskId, int64_t> added_bytes;
+  for (const auto& [account, byte_count] : charges) {
+    total_byte_count += byte_count;
+    if (account->credit >= byte_count) continue;
+    const uint64_t sum = account->held_bytes + account->credit + byte_count;
+    for (const ReplicaSlot& slot : quorum_.get_groups().at(account->replica_set).slots)
+      added_bytes[slot.disk] += static_cast<int64_t>(sum - account->stored_bytes);
+  }
+  for (const auto& [disk, byte_count] : added_bytes) {
+    const auto usage = usages.find(disk);
+    if (usage != usages.end() && is_congested(usage->second) &&
+        byte_count > get_reservable_bytes(usage->second, use) &&
+        !is_out_of_space(usage->second, use, total_byte_count))
+      return disk;
+  }
+  return std::nullopt;
 }
 
 Task<Status> MetadataReserver::request_credit(MetadataUse use, std::span<const SpaceDemand> demands) {
@@ -72,8 +145,27 @@ Task<Status> MetadataReserver::request_credit(MetadataUse use, std::span<const S
   }
 
   const Charges charges = list_charges(use, demands);
+  // A transaction holds the lock of its inode, and only a replica can decide about its overdraft.
+  if (use != MetadataUse::kTransaction) {
+    co_await wait_for_shares(charges);
+    // A refusal costs several commits, and all credit.
+    if (const std::optional<DiskId> disk = find_congested_disk(use, charges)) {
+      co_await monitor.refresh_usage(*disk);
+      co_await wait_for_shares(charges);
+      if (find_congested_disk(use, charges)) co_return make_refusal_error(false);
+    }
+  }
   uint64_t total_byte_count = 0;
-  for (const Charge& charge : charges) total_byte_count += charge.byte_count;
+  for (const auto& [account, byte_count] : charges) {
+    total_byte_count += byte_count;
+    account->requested_bytes += byte_count;
+  }
+  const absl::Cleanup end_request = [&] {
+    for (const auto& [account, byte_count] : charges) {
+      account->requested_bytes -= byte_count;
+      account->released.notify_all();
+    }
+  };
   const bool may_overdraw =
       use == MetadataUse::kTransaction && std::ranges::all_of(accounts_, [](const auto& entry) {
         return entry.second.kind != ReservationKind::kTransactions || entry.second.held_bytes == 0;
@@ -116,21 +208,6 @@ Task<Status> MetadataReserver::obtain_charge(Charge charge, MetadataUse use, uin
   co_return Status();
 }
 
-uint64_t MetadataReserver::choose_surplus(const Account& account, uint64_t byte_count) const {
-  uint64_t surplus = std::max(2 * account.surplus, kInitialSurplusFactor * byte_count);
-  bool is_usage_known = false;
-  const auto& usages = quorum_.get_usage_monitor().get_usages();
-  for (const ReplicaSlot& slot : quorum_.get_groups().at(account.replica_set).slots) {
-    const auto entry = usages.find(slot.disk);
-    if (entry == usages.end()) continue;
-    is_usage_known = true;
-    const uint64_t free_bytes =
-        std::max<int64_t>(get_reservable_bytes(entry->second, MetadataUse::kGrowth), 0);
-    surplus = std::min(surplus, free_bytes / (2 * entry->second.reservation_count() + 2));
-  }
-  return is_usage_known ? surplus : 0;
-}
-
 std::shared_ptr<QuorumClient::Request> MetadataReserver::make_request(Account& account,
                                                                       uint64_t byte_count) const {
   auto request = std::make_shared<QuorumClient::Request>();
@@ -147,34 +224,43 @@ std::shared_ptr<QuorumClient::Request> MetadataReserver::make_request(Account& a
 Task<std::optional<proto::MetadataUsage>> MetadataReserver::raise_credit(Account& account, MetadataUse use,
                                                                          uint64_t byte_count,
                                                                          bool may_overdraw) {
-  // The surpluses of the sets of one call can fit one by one, and not together.
-  account.surplus = std::exchange(account.was_refused, false) ? 0 : choose_surplus(account, byte_count);
-  const uint64_t added_bytes = byte_count + account.surplus;
-  if (added_bytes == 0) co_return std::nullopt;
-  const uint64_t sum = account.held_bytes + account.credit + added_bytes;
+  const uint64_t sum = account.held_bytes + account.credit + byte_count;
+  const auto get_limit = [&](const proto::MetadataUsage& usage) {
+    return get_max_surplus(usage, use, static_cast<int64_t>(sum - account.stored_bytes), sum);
+  };
+  // The credit doubles while it is used up. The surplus in one set can take the space that the same call
+  // requires in another.
+  const uint64_t surplus = std::exchange(account.was_refused, false)
+                               ? 0
+                               : std::min(std::max(2 * account.surplus, kInitialSurplusFactor * byte_count),
+                                          get_lowest_limit(account, get_limit));
+  account.surplus = 0;
+  if (byte_count + surplus == 0 || sum == 0) co_return std::nullopt;
   const auto request = make_request(account, sum);
   request->set_operation(QuorumClient::Request::RESERVE_SPACE);
   request->set_metadata_use(static_cast<uint32_t>(use));
-  request->set_may_overdraw(may_overdraw && account.surplus == 0);
-  account.stored_bytes = std::max(account.stored_bytes, sum);
+  request->set_may_overdraw(may_overdraw);
+  request->set_requested_surplus(surplus);
+  account.stored_bytes = std::max(account.stored_bytes, sum + surplus);
   if (!std::exchange(account.is_maintained, true)) tasks_.spawn(maintain_account(account));
 
   environment_.count_event("metadata_reservation_count");
-  const QuorumClient::Reply reply = co_await quorum_.write_to_majority(request);
-  if (reply.outcome() == QuorumClient::Reply::NO_SPACE) {
+  const std::vector<QuorumClient::Reply> replies = co_await quorum_.write_to_majority(request);
+  if (replies.front().outcome() == QuorumClient::Reply::NO_SPACE) {
     environment_.count_event("metadata_reservation_refusal_count");
     account.was_refused = true;
-    account.surplus = 0;
-    co_return reply.usage();
+    co_return replies.front().usage();
   }
-  account.stored_bytes = sum;
-  account.credit += added_bytes;
+  account.surplus = std::ranges::min(replies | std::views::transform(&QuorumClient::Reply::granted_surplus));
+  account.credit += byte_count + account.surplus;
+  account.stored_bytes = sum + account.surplus;
   co_return std::nullopt;
 }
 
 Task<> MetadataReserver::prefetch_credit(Account& account, MetadataUse use) {
   const Mutex::Permit lock = co_await account.mutex.acquire();
-  if (account.credit < account.surplus / 4) co_await raise_credit(account, use, 0, false);
+  if (account.credit < account.surplus / 4 && account.held_bytes < get_share(account) / 2)
+    co_await raise_credit(account, use, 0, false);
   account.is_prefetching = false;
 }
 
@@ -188,16 +274,25 @@ Task<> MetadataReserver::lower_stored_bytes(Account& account) {
 Task<> MetadataReserver::maintain_account(Account& account) {
   Runtime& runtime = environment_.runtime;
   const UsageMonitor& monitor = quorum_.get_usage_monitor();
-  const Duration idle_time = LeaseTiming(environment_.config).base_period / 4;
+  const auto get_idle_time = [&] {
+    return monitor.is_congested() ? kCongestedIdleTime : LeaseTiming(environment_.config).base_period / 4;
+  };
+  // The share varies with the usage, and the next request rewrites the sum anyway.
+  const auto has_excess = [&] {
+    return account.stored_bytes > account.held_bytes && account.stored_bytes / 3 * 2 > get_share(account);
+  };
   while (account.stored_bytes > 0) {
-    const TimePoint deadline = runtime.get_time() + idle_time;
-    while (!(monitor.is_congested() && account.held_bytes < account.stored_bytes) &&
-           co_await account.released.wait_until(deadline)) {
+    const TimePoint start_time = runtime.get_time();
+    while (!has_excess() && co_await account.released.wait_until(start_time + get_idle_time())) {
     }
-    co_await runtime.sleep_for(kCongestedIdleTime);
+    co_await runtime.sleep_for(kReleaseDelay);
     const Mutex::Permit lock = co_await account.mutex.acquire();
-    if (runtime.get_time() >= account.use_time + (monitor.is_congested() ? kCongestedIdleTime : idle_time))
+    if (runtime.get_time() >= account.use_time + get_idle_time()) {
       account.credit = account.surplus = 0;
+    } else if (monitor.is_congested() && !has_excess()) {
+      continue;
+    }
+    account.credit = std::min(account.credit, Range{account.held_bytes, get_share(account)}.get_length());
     co_await lower_stored_bytes(account);
   }
   account.is_maintained = false;

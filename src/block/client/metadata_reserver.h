@@ -13,16 +13,22 @@ class MetadataReserver {
   // See VersionedStore.
   std::optional<MetadataReservation> try_reserve_space(MetadataUse use, std::span<const SpaceDemand> demands);
   Task<Status> request_credit(MetadataUse use, std::span<const SpaceDemand> demands);
+  bool exceeds_fair_share() const;
 
  private:
   struct Account : MetadataAccount {
     ReplicaSetId replica_set = 0;
     ReservationKind kind{};
-    // An upper bound of the sum that the replicas store.
+    // The sum that the replicas store. One that has granted a larger surplus stores more until the next
+    // write.
     uint64_t stored_bytes = 0;
     uint64_t write_count = 0;
     // The credit that the last request has added for later reservations.
     uint64_t surplus = 0;
+    // The sum of the charges for which request_credit is running.
+    uint64_t requested_bytes = 0;
+    // The size of the last charge, which predicts the next one.
+    uint64_t last_charge = 0;
     TimePoint use_time;
     bool is_maintained = false;
     bool is_prefetching = false;
@@ -38,9 +44,15 @@ class MetadataReserver {
   using Charges = absl::InlinedVector<Charge, 4>;
 
   Charges list_charges(MetadataUse use, std::span<const SpaceDemand> demands);
-  // Returns the credit to request beyond `byte_count`: it doubles while it is used up, and is at most a fair
-  // share of the free space.
-  uint64_t choose_surplus(const Account& account, uint64_t byte_count) const;
+  // Returns the minimum of `get_limit` over the known usages of the replicas of `account`, or kInfinity.
+  uint64_t get_lowest_limit(const Account& account, const auto& get_limit) const;
+  // Returns the sum that `account` may keep, which is kInfinity unless one of its areas is congested.
+  uint64_t get_share(const Account& account) const;
+  // True if `byte_count` more bytes fit into the share of `account` only after a release.
+  bool awaits_release(const Account& account, uint64_t byte_count) const;
+  // Returns a disk that, by its last report, would refuse `charges` only because of its congestion.
+  std::optional<DiskId> find_congested_disk(MetadataUse use, const Charges& charges) const;
+  Task<> wait_for_shares(const Charges& charges);
   // Adds `byte_count` and a surplus to the credit, or returns the usage of a replica that refuses that. The
   // caller holds the mutex.
   Task<std::optional<proto::MetadataUsage>> raise_credit(Account& account, MetadataUse use,

@@ -61,13 +61,13 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_set(std::shared_ptr<co
   co_return replies;
 }
 
-Task<QuorumClient::Reply> QuorumClient::write_to_majority(std::shared_ptr<Request> request) {
+Task<std::vector<QuorumClient::Reply>> QuorumClient::write_to_majority(std::shared_ptr<Request> request) {
   while (true) {
     request->set_replica_set(select_set(*request));
     request->set_purge_round(purge_rounds_[request->replica_set()]);
     *request->mutable_acknowledged_records() = acknowledged_records_[request->replica_set()];
-    Reply reply = std::move((co_await call_majority(request)).front());
-    if (reply.outcome() != Reply::STALE_PURGE_ROUND) co_return reply;
+    std::vector<Reply> replies = co_await call_majority(request);
+    if (replies.front().outcome() != Reply::STALE_PURGE_ROUND) co_return replies;
     // Calls in flight still refer to the previous request.
     request = std::make_shared<Request>(*request);
   }

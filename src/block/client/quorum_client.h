@@ -21,9 +21,8 @@ class QuorumClient {
   // requests in flight to the other replicas continue, but are not retried.
   Task<std::vector<Reply>> call_majority(std::shared_ptr<const Request> request);
   static bool is_refusal(const Reply& reply) { return reply.outcome() >= Reply::SUPERSEDED; }
-  // Like call_majority for a write, which it sends with the set's current purge round. Returns the first
-  // reply.
-  Task<Reply> write_to_majority(std::shared_ptr<Request> request);
+  // Like call_majority for a write, which it sends with the set's current purge round.
+  Task<std::vector<Reply>> write_to_majority(std::shared_ptr<Request> request);
   // Returns a request that reads nothing, and so only fetches the usage.
   static std::shared_ptr<Request> make_probe(ReplicaSetId replica_set);
 

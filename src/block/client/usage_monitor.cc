@@ -40,6 +40,14 @@ Task<> UsageMonitor::refresh_usages() {
   return run_all(environment_.runtime, std::move(polls));
 }
 
+Task<> UsageMonitor::refresh_usage(DiskId disk) {
+  constexpr Duration kMinRefreshInterval = 50ms;
+  const TimePoint now = environment_.runtime.get_time();
+  if (now < next_refresh_time_) co_return;
+  next_refresh_time_ = now + kMinRefreshInterval;
+  co_await poll_server_(disk);
+}
+
 Task<> UsageMonitor::run_polls() {
   constexpr Duration kPollInterval = 500ms;
   while (true) {

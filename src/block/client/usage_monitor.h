@@ -21,6 +21,8 @@ class UsageMonitor {
   void forget_usage(DiskId disk);
   // Polls now.
   Task<> refresh_usages();
+  // Polls `disk`, unless a recent call has polled one.
+  Task<> refresh_usage(DiskId disk);
 
   const std::map<DiskId, proto::MetadataUsage>& get_usages() const { return usages_; }
   // These two are true if they hold for any server.
@@ -35,6 +37,7 @@ class UsageMonitor {
   std::map<DiskId, proto::MetadataUsage> usages_;
   std::set<DiskId> polled_disks_;
   Condition polled_disk_added_;
+  TimePoint next_refresh_time_ = TimePoint::min();
   TaskGroup tasks_;
 };
 

@@ -171,6 +171,8 @@ Task<> VersionedClient::erase_reservations(ReservationKind kind, std::vector<Ran
 
 bool VersionedClient::is_congested() const { return quorum_->get_usage_monitor().is_congested(); }
 
+bool VersionedClient::should_release_reservations() const { return reserver_->exceeds_fair_share(); }
+
 bool VersionedClient::has_deferred_entries() const {
   return std::ranges::any_of(quorum_->get_usage_monitor().get_usages() | std::views::values,
                              &proto::MetadataUsage::has_deferred_entries);
@@ -230,7 +232,7 @@ Task<Result<VersionedValue>> VersionedClient::reserve(BlockKey key, Version ball
 
 Task<Status> VersionedClient::write_reserved(BlockKey key, Version version, std::string value) {
   const auto request = make_request(*quorum_, Request::WRITE_RESERVED, key, version, std::move(value));
-  if (!QuorumClient::is_refusal(co_await quorum_->write_to_majority(request))) co_return Status();
+  if (!QuorumClient::is_refusal((co_await quorum_->write_to_majority(request)).front())) co_return Status();
   co_return make_error(ClusterError::kSuperseded, "a replica has promised or accepted a higher version");
 }
 

@@ -30,6 +30,7 @@ class VersionedClient final : public VersionedStore {
   Task<Status> request_credit(MetadataUse use, std::span<const SpaceDemand> demands) override;
   Task<> erase_reservations(ReservationKind kind, std::vector<Range> incarnations) override;
   bool is_congested() const override;
+  bool should_release_reservations() const override;
   bool has_deferred_entries() const override;
   uint64_t get_step_size() const override;
   uint32_t get_set_count() const override;

@@ -106,6 +106,7 @@ class MetadataIndex {
   }
   // Returns the number of reservations that are not 0.
   uint64_t get_reservation_count() const { return reservation_count_; }
+  uint64_t get_transaction_owner_count() const { return transaction_bytes_by_owner_.size(); }
   // Returns the bytes that `owner` has reserved for transactions, in all sets.
   uint64_t get_transaction_bytes(Incarnation owner) const;
 

@@ -134,18 +134,21 @@ bool VersionedService::refuse_if_superseded(Call& call) {
   return true;
 }
 
-bool VersionedService::can_reserve_space(const Call& call) {
+std::optional<uint64_t> VersionedService::admit_reservation(const Call& call) {
   const Version version = decode_version(call.request.entry());
-  if (!store_.is_newer(call.key, version)) return true;
   const MetadataIndex& index = store_.get_index();
   const MetadataIndex::Entry* previous = index.find(call.key);
   const auto added_bytes = static_cast<int64_t>(version.counter - (previous ? previous->version.counter : 0));
   const auto use = MetadataUse(call.request.metadata_use());
   const proto::MetadataUsage usage = store_.get_usage();
-  if (added_bytes <= get_reservable_bytes(usage, use)) return !is_out_of_space(usage, use, 0);
   // A transaction that waits for no other one would otherwise wait for ever.
-  return call.request.may_overdraw() &&
-         index.get_transaction_bytes(call.caller) == usage.transaction_reserved_bytes();
+  const bool is_admitted = added_bytes <= get_reservable_bytes(usage, use)
+                               ? !is_out_of_space(usage, use, 0)
+                               : call.request.may_overdraw() && index.get_transaction_bytes(call.caller) ==
+                                                                    usage.transaction_reserved_bytes();
+  if (!is_admitted && store_.is_newer(call.key, version)) return std::nullopt;
+  return std::min(call.request.requested_surplus(),
+                  get_max_surplus(usage, use, added_bytes, version.counter));
 }
 
 Task<Status> VersionedService::write_block(Call& call) {
@@ -158,12 +161,18 @@ Task<Status> VersionedService::write_block(Call& call) {
     call.reply.set_purge_round(call.replica.get_state().purge_round());
     co_return Status();
   }
-  if (call.request.operation() == Request::RESERVE_SPACE && !can_reserve_space(call)) {
-    call.reply.set_outcome(Reply::NO_SPACE);
-    co_return Status();
-  }
   const proto::StoreEntry& entry = call.request.entry();
-  CO_RETURN_IF_ERROR(store_.merge(call.key, decode_version(entry), entry.value()));
+  Version version = decode_version(entry);
+  if (call.request.operation() == Request::RESERVE_SPACE) {
+    const std::optional<uint64_t> surplus = admit_reservation(call);
+    if (!surplus) {
+      call.reply.set_outcome(Reply::NO_SPACE);
+      co_return Status();
+    }
+    call.reply.set_granted_surplus(*surplus);
+    version.counter += *surplus;
+  }
+  CO_RETURN_IF_ERROR(store_.merge(call.key, version, entry.value()));
   co_await commit_change(call);
   co_return Status();
 }

@@ -34,8 +34,8 @@ class VersionedService {
   Task<> commit_change(Call& call);
   Task<Status> run_operation(Call& call);
   Task<> read_block(Call& call);
-  // True if the metadata area has space for the reservation that `call` writes.
-  bool can_reserve_space(const Call& call);
+  // Returns the surplus to grant, or nullopt if the metadata area has no space for the reservation of `call`.
+  std::optional<uint64_t> admit_reservation(const Call& call);
   Task<Status> write_block(Call& call);
   Task<Status> reserve_block(Call& call);
   Task<Status> erase_blocks(Call& call);

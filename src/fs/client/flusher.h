@@ -16,8 +16,8 @@ class Flusher {
   // (I5). The buffered ones then count as synced.
   Task<> flush(InodeReference inode);
   Task<> flush_all();
-  // Flushes within Config::flush_interval, or at once if the log is filling. A stream of writes to a shared
-  // file is flushed less often.
+  // Flushes within Config::flush_interval, or at once if the log is filling. Continued writes to a shared
+  // file are flushed less often.
   void schedule_flush(const InodeReference& inode);
   // Returns the node's data tokens on `range` in the background.
   void start_token_release(const InodeReference& inode, Range range);
@@ -32,11 +32,13 @@ class Flusher {
   }
 
  private:
-  Task<> flush_records(InodeReference inode);
+  Task<> flush_records(InodeReference inode, storage::LogPosition last_position);
   Task<> run_flush_timer();
-  Task<> wait_until_flush_is_due(const CachedInode& inode);
+  // Both return the sequence of the last write to flush, 0 for none, or kInfinity for all.
+  Task<storage::LogPosition> wait_until_flush_is_due(const CachedInode& inode);
+  storage::LogPosition select_due_writes(const CachedInode& inode, TimePoint deadline) const;
   Task<> run_scheduled_flush(InodeReference inode);
-  Task<> flush_batch(InodeReference inode);
+  Task<> flush_batch(InodeReference inode, storage::LogPosition last_position);
   Task<> coalesce_payloads(InodeReference inode, std::vector<proto::WriteRecord>& records);
 
   NodeContext context_;

@@ -21,6 +21,8 @@ uint64_t RunPacker::get_row_size() const {
          space::kSectorPayloadSize;
 }
 
+uint64_t RunPacker::get_min_padded_size() const { return kMaxPaddingDivisor * get_row_size(); }
+
 uint64_t RunPacker::get_packable_size(uint64_t size) const {
   const uint64_t row_size = get_row_size();
   const uint64_t last_row_size = size % row_size;

@@ -19,6 +19,8 @@ class RunPacker {
 
   // Returns the data bytes in one row of the narrowest stripe class.
   uint64_t get_row_size() const;
+  // Returns the size from which on get_packable_size leaves no remainder.
+  uint64_t get_min_padded_size() const;
   // Returns how many of `size` bytes can be written with little padding: all of them, or their whole rows.
   uint64_t get_packable_size(uint64_t size) const;
 

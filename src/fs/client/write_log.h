@@ -17,10 +17,9 @@ class WriteLog {
   // Called before a write takes any token (I6).
   Task<> wait_for_space() { return log_.wait_for_space(); }
   bool is_full() const { return log_.get_used_bytes() >= context_.config.log_size; }
+  bool is_filling() const { return log_.get_used_bytes() > context_.config.log_size / 2; }
   // True when flushes should start without waiting for their timer.
-  bool is_under_pressure() const {
-    return log_.get_used_bytes() > context_.config.log_size / 2 || context_.blocks.is_congested();
-  }
+  bool is_under_pressure() const { return is_filling() || context_.blocks.should_release_reservations(); }
 
   storage::LogPosition get_next_position() const { return log_.get_last_position() + 1; }
   storage::LogPosition get_durable_position() const { return log_.get_durable_position(); }
