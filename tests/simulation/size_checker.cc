@@ -22,7 +22,7 @@ Task<bool> SizeChecker::ensure_open(Client& client, InodeId inode, fs::OpenMode 
   const auto attributes = co_await client.call([&](fs::FileSystem& fs) {
     membership = &static_cast<fs::NodeInstance&>(fs).get_context().membership;
     incarnation = membership->get_incarnation();
-    return fs.get_attributes(inode);
+    return fs.get_attributes_for_open(inode);
   });
   if (!attributes.ok() || file.incarnation != client.current_incarnation) {
     co_await client.close(file);

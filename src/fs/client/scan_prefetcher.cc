@@ -36,12 +36,13 @@ Task<Result<std::vector<DirectoryEntry>>> ScanPrefetcher::read_directory(InodeId
 }
 
 Task<Result<Attributes>> ScanPrefetcher::lookup(InodeId directory, std::string name,
+                                                MetadataReader::Scope scope,
                                                 std::optional<Attributes> known) {
   if (const auto prefetch = prefetches_.find({directory, name}); prefetch != prefetches_.end()) {
     const std::shared_ptr<Event> finished = prefetch->second;
     co_await finished->wait();
   }
-  Result<Attributes> attributes = co_await metadata_.lookup(directory, name, known);
+  Result<Attributes> attributes = co_await metadata_.lookup(directory, name, scope, known);
   start_prefetches(directory, name);
   co_return attributes;
 }

@@ -19,7 +19,8 @@ class ScanPrefetcher {
   // These wrap the methods of MetadataReader.
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId directory, uint64_t cookie,
                                                            size_t max_count, uint64_t last_cookie);
-  Task<Result<Attributes>> lookup(InodeId directory, std::string name, std::optional<Attributes> known);
+  Task<Result<Attributes>> lookup(InodeId directory, std::string name, MetadataReader::Scope scope,
+                                  std::optional<Attributes> known);
 
  private:
   struct Listing {

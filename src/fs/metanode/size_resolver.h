@@ -25,6 +25,9 @@ class SizeResolver {
   Task<Result<proto::WatchReply>> add_watcher(const proto::WatchRequest& request, Incarnation caller);
   // Makes each query that starts from now on include the changes of all current holders of a write token.
   Task<Status> schedule_writer_recall(InodeId id);
+  // Like resolve_size, but stores the size in the record of `inode`, which the caller then unlocks durably.
+  // Returns false if that would have to wait for another node.
+  bool try_to_resolve_size(LockedInode& inode);
 
  private:
   struct Query {

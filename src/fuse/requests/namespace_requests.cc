@@ -41,7 +41,8 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
     if (has_error(attributes, EEXIST) && (input.flags & O_EXCL) == 0) {
       context.count_event("probe_create_found_existing_file");
       flags = input.flags;
-      attributes = co_await context.call(request, &fs::FileSystem::lookup, directory, name);
+      attributes = co_await context.call(request, &fs::FileSystem::revalidate_entry, directory, name,
+                                         std::optional<fs::Attributes>());
       if (has_error(attributes, ENOENT)) continue;
       if (attributes.ok())
         CO_RETURN_IF_ERROR(

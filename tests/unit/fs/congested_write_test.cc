@@ -5,7 +5,6 @@
 namespace gyrefs::fs {
 namespace {
 
-
 class CongestedWriteTest : public testing::Test {
  protected:
   static constexpr size_t kNodeCount = 16;

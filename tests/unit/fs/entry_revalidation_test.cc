@@ -53,6 +53,23 @@ TEST_F(EntryRevalidationTest, FileThatIsNotOpenGetsItsExactSize) {
   EXPECT_EQ(revalidate_entry(metanode_).value().size, 105);
 }
 
+TEST_F(EntryRevalidationTest, OpenBesideTwoWatchersGetsTheSizeAndWaitsForNoWriter) {
+  TestNode& watcher = nodes_.emplace_back(simulator_.add_process("watcher"));
+  TestNode& late_node = nodes_.emplace_back(simulator_.add_process("late-node"));
+  watcher.get_handle(inode_);
+  for (uint64_t step = 1; step <= 10; ++step) writer_.write(inode_, step * 100, "later");
+  simulator_.get_network().partition(metanode_.get_host(), writer_.get_host());
+  const auto stat = watcher.start([&](FileSystem& fs) { return fs.get_attributes(inode_); });
+  simulator_.run_for(10ms);
+  EXPECT_EQ(revalidate_entry(late_node).value().size, 1005);
+  late_node.get_handle(inode_);
+  EXPECT_EQ(late_node.run([&](FileSystem& fs) { return fs.get_attributes_for_open(inode_); }).value().size,
+            1005);
+  EXPECT_FALSE(stat->has_value());
+  simulator_.get_network().heal_all();
+  wait_until([&] { return stat->has_value(); });
+}
+
 TEST_F(EntryRevalidationTest, SeesARemoteAndALocalChangeOfTheMode) {
   for (const auto& [node, mode] : {std::pair(&writer_, 0640U), {&opener_, 0604U}}) {
     set_attributes(*node, {.mode = mode});
