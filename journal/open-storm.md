@@ -71,7 +71,28 @@ With 128 x 24 ranks on a saturated machine, the metanode's requests took 210 to 
 The first, cold run of 700 x 24 failed with EIO in an `open` for both versions of the first row. Its cause is unknown.
 On 253 machines with both changes, the slowest open took 0.82 s with 4 ranks, and 1.0 s with one (one run each). `d6fd493` took 23 s with 4 ranks.
 
+## On 700 machines
+
+With 4 ranks on each, the two opens took 4.3 s, and 20 s in a second run. The timelines of the ranks and the counters of the metanodes showed two causes.
+
+**Losers of the race still queued.** A creation checks for its name before it takes any token. All that arrive before the winner has applied its change pass that check. Each then acquired the metanode token of a new inode and the
+directory's attribute token, which the lookups took back in between. Each of the two metanodes made 660 to 1,000 more token requests than other nodes, and the cluster 4,331 revokes. That took 2 s for each file.
+One run of 700 x 24 mounts on a heavily loaded machine had 13,881 revokes and a token wait of 11 s. This is the likely cause of the EIO in the cold runs above, but no run has shown that error again.
+
+A creation now waits for one of the same name that is in progress, and then finds the entry. In `RacingCreationTest`, 17 racing nodes cost the metanode three token requests.
+
+**A first open made four exact queries,** for the LOOKUP, the GETATTR, the registration as a watcher, and the OPEN. In the second run the files existed, and a fifth of the nodes were writing after 2 s. From then on, a query waited for the
+recall in progress, for its own, and for an announcement, each as slow as the slowest writer with its cold connections. Opens ended in bursts at 3.5, 7.5 and 8.5 s. The remaining nodes were caught by the two pauses that this run injected at 10 and 18 s.
+
+| Option | Verdict |
+|---|---|
+| Let the reply to the registration carry the attributes | It saves one query of four. |
+| Reuse the LOOKUP's attributes for the GETATTR | The same |
+| **While two nodes watch, answer all four from the metanode's memory** | Chosen. No writer then has a size delegation, so the size is exact without a recall. Only the times are outdated, as they already were for a node's later opens. |
+
+The simulator's watchers now get their first size in this way. A `stat` of such a file also needs only one exact query instead of two.
+
 ## Not done
 
-The whole job of 700 x 24 ranks makes only about 2,200 writes a second. At 128 x 24 on disks of 512 MiB, a write of 4 KiB waited 280 to 470 ms for its metadata reservation: 12,288 writes caused 55,000 to 62,000
-reservation requests, of which over 15,000 were refused. Such a write fills no row, so it passes through the writer's log, the metanode's log and a page of the block map. That load is what delays a late node's first open.
+Neither change has been timed at full size. A late open still waits for the recall from all writers every 8 s, and for the rebuild after a move of the role.
+The load of the small writes themselves has [its own entry](congested-reservations.md).
