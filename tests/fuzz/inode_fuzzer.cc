@@ -73,7 +73,8 @@ void run_fuzz_case(FuzzInput& input) {
   storage::ObjectStore objects(simulator.get_environment(), store, 1);
   fsck::Findings findings;
   const std::vector<std::string>& problems = findings.report.problems;
-  fsck::InodeChecker checker(findings);
+  const cluster::SnapshotList snapshots;
+  fsck::InodeChecker checker(findings, snapshots);
   for (InodeId id = kRootInode; id < 8 && input.has_bytes(); ++id) {
     std::vector<storage::ObjectEntry> entries(input.consume_count(6));
     for (storage::ObjectEntry& entry : entries) {
