@@ -21,6 +21,8 @@ constexpr uint64_t estimate_extent_mapping_size(uint64_t payload_size) {
   return (2 + payload_size / kMiB) * kMaxMappingSize;
 }
 
+// The most mappings in a GetMapReply.
+constexpr uint32_t kMaxMapReplyCount = 256;
 // The most ranges in a GetAllocationReply.
 constexpr size_t kMaxUnallocatedRangeCount = 32;
 

@@ -141,6 +141,12 @@ Task<Status> Object::visit_lower_bounds(std::span<const std::string> keys, Lower
   return read_tree(state_->get_tree().visit_lower_bounds(keys, std::move(visit)));
 }
 
+bool Object::is_in_memory(std::string_view key) const { return state_->get_tree().is_in_memory(key); }
+
+Task<Status> Object::prefetch_scans(std::vector<std::string> begins, std::string end) {
+  return read_tree(state_->get_tree().prefetch_scans(std::move(begins), std::move(end)));
+}
+
 bool Object::has_unreadable_page() const {
   return state_->get_tree().has_unreadable_page() || state_->has_deferred_loss();
 }

@@ -63,6 +63,10 @@ class Object {
   // key, if there is one. Faster than a scan for each. The views are valid during the call of `visit`.
   using LowerBoundVisitor = std::function<void(size_t index, std::string_view key, std::string_view value)>;
   Task<Status> visit_lower_bounds(std::span<const std::string> keys, LowerBoundVisitor visit);
+  // Returns true if a read of `key` needs no page from the disks.
+  bool is_in_memory(std::string_view key) const;
+  // Reads the first pages of scans from each of `begins` to `end` into the cache, concurrently.
+  Task<Status> prefetch_scans(std::vector<std::string> begins, std::string end);
 
   // True after a read has failed with EIO, until drop_unreadable_pages.
   bool has_unreadable_page() const;

@@ -30,6 +30,8 @@ class Tree {
   Task<Result<std::optional<std::string>>> get(std::string key);
   Task<Result<std::vector<ObjectEntry>>> scan(std::string begin, std::string end, size_t max_count);
   Task<Status> visit_lower_bounds(std::span<const std::string> keys, Object::LowerBoundVisitor visit);
+  bool is_in_memory(std::string_view key);
+  Task<Status> prefetch_scans(std::vector<std::string> begins, std::string end);
 
   // Pins the pages that `operations` need and that are in memory, and returns the next ones that are not.
   MissingPages pin_paths(std::span<const Operation> operations, PinnedPages& pins);

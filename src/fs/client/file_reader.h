@@ -2,13 +2,14 @@
 
 #include "fs/client/access_pattern.h"
 #include "fs/client/flusher.h"
+#include "fs/client/mapping_window.h"
 #include "fs/client/writer_pattern.h"
 
 namespace gyrefs::fs {
 
 // Returns the start of the metanode's block map of `range`.
 Task<Result<proto::GetMapReply>> fetch_committed_map(const NodeContext& context, CachedInode& inode,
-                                                     Range range);
+                                                     Range range, uint32_t max_count = kMaxMapReplyCount);
 // Returns the metanode's mappings of all of `range`, holes included.
 Task<Result<std::vector<Mapping>>> fetch_committed_mappings(const NodeContext& context, CachedInode& inode,
                                                             Range range);
@@ -28,9 +29,9 @@ struct ReadAheadState {
   // The range whose mappings that coroutine is loading into the cache.
   Range loading_range;
   Condition mappings_loaded;
-  // The file bytes that the last full reply of the metanode mapped.
-  uint64_t map_reply_span = kInfinity;
-  // Consecutive reads that skipped forward over more than that span.
+  // Shared with the other handles of the file, from this one's first fetch on.
+  std::shared_ptr<MappingWindow> mapping_window;
+  // Consecutive reads that were long skips.
   uint64_t long_skip_count = 0;
   // The bytes of the last reads, if each began at the end of the previous one.
   Range sequential_run;

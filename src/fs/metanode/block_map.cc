@@ -136,6 +136,15 @@ Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Rang
   co_return mappings;
 }
 
+Task<> prefetch_block_map(const LockedInode& inode, uint64_t offset,
+                          const std::list<uint64_t>& waiting_offsets) {
+  if (waiting_offsets.size() < 2 || inode.object->is_in_memory(make_mapping_key(offset + 1))) co_return;
+  std::vector<std::string> keys;
+  for (const uint64_t waiting_offset : waiting_offsets) keys.push_back(make_mapping_key(waiting_offset + 1));
+  // The request that needs an unreadable page reports it.
+  (co_await inode.object->prefetch_scans(std::move(keys), make_end_key(KeyPrefix::kMapping))).IgnoreError();
+}
+
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
                                  std::vector<Mapping> preallocations, size_t max_count) {
   if (inode.record.preallocated_bytes() > 0 || !preallocations.empty()) {

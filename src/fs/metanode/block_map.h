@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "fs/inode_format.h"
 #include "fs/mapping.h"
 #include "fs/metanode/inode_owner.h"
@@ -7,8 +9,6 @@
 // The block map of a locked inode. A change edits the map at most once, because it does not see its own
 // edits.
 namespace gyrefs::fs {
-
-constexpr size_t kMaxMapReplyCount = 256;
 
 // Returns how many stored entries one step of a large change removes. A version is logged with its inline
 // data.
@@ -34,6 +34,11 @@ Task<Result<OverlappingEntries>> read_overlapping_entries(const LockedInode& ino
 // those.
 Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count,
                                                   KeyPrefix prefix = KeyPrefix::kMapping);
+
+// If the mappings at `offset` are not in memory, reads their pages together with those at `waiting_offsets`.
+// Page reads hold the inode's lock, so the requests that wait for it would otherwise read theirs in turn.
+Task<> prefetch_block_map(const LockedInode& inode, uint64_t offset,
+                          const std::list<uint64_t>& waiting_offsets);
 
 // Stores `preallocations` and then `mappings`, which end the preallocation of their ranges, in order.
 // What they replace becomes a version or a pending free in the same change. Fails with E2BIG if that
