@@ -70,6 +70,8 @@ class RpcClient {
   // wait for their handlers.
   Task<Status> ping(Address address, Lane lane, Duration timeout = Duration::max());
 
+  // True if a connection to `address` on `lane` is open, or is being opened.
+  bool has_connection(const Address& address, Lane lane) const { return channels_.contains({address, lane}); }
   // Returns the error of the last connection attempt to `address` if the server ended its handshake: EACCES
   // for a refusal, and kUnreachable if it closed the connection. A call reports both as kUnreachable.
   Status get_handshake_error(const Address& address) const;

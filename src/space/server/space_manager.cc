@@ -4,6 +4,7 @@
 #include "runtime/backoff.h"
 #include "space/server/lookup_service.h"
 #include "space/server/page_quota_granter.h"
+#include "space/server/read_latency_service.h"
 #include "space/server/reclamation_service.h"
 #include "space/server/reservation_service.h"
 #include "space/server/shard_confirmer.h"
@@ -34,6 +35,7 @@ struct SpaceManager::Components {
         reclamation(environment, membership, server, topology, *table, ledger, usage, reservations, releases,
                     mover),
         lookups(environment, membership, server, *table),
+        read_latencies(environment, membership.get_view(), server),
         service(environment, server) {
     service.add_method(this, &Components::handle_status);
     service.add_method(this, &Components::handle_salvage);
@@ -122,6 +124,7 @@ struct SpaceManager::Components {
   ReleaseService releases;
   ReclamationService reclamation;
   LookupService lookups;
+  ReadLatencyService read_latencies;
   GaugeRegistration gauge_registration =
       environment.metrics.register_gauges(std::bind_front(&Components::collect_gauges, this));
   rpc::RpcService service;

@@ -49,6 +49,21 @@ TEST(ShardReadTest, ReplacesTheSlowestDataShardByParityWithoutHedging) {
   }
 }
 
+TEST(ShardReadTest, NewReaderAvoidsTheDiskThatOthersHaveFoundSlow) {
+  for (DiskId slow_disk = 0; slow_disk < 6; ++slow_disk) {
+    SpaceCluster cluster({.node_count = 8});
+    const std::vector<StoredData> writes = write_equal_extents(cluster, 12, 300 * kKiB);
+    cluster.get_fixture().get_disk(slow_disk).get_options() = {.minimum_latency = 20ms,
+                                                               .maximum_latency = 20ms};
+    // A block server caches what it has read, so the other readers read different extents.
+    for (size_t node = 2; node < 8; ++node) cluster.expect_readable(node, {writes[node]});
+    cluster.get_simulator().run_for(300ms);
+    // These reads report the samples of the first ones.
+    for (size_t node = 2; node < 8; ++node) cluster.expect_readable(node, {writes[node]});
+    EXPECT_LT(measure_read(cluster, writes[8]), 20ms) << slow_disk;
+  }
+}
+
 TEST(ShardReadTest, BudgetLimitsHedgingWhenAllDisksAreLate) {
   SpaceCluster cluster({.disk_size = 128 * kMiB});
   std::vector<Task<Status>> reads;
