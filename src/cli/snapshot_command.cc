@@ -96,9 +96,9 @@ Status delete_snapshot(SnapshotOptions options) {
   command.mutable_deletion()->set_id(*options.id);
   RETURN_IF_ERROR(send_snapshot_command(options.directory, command));
   for (;; std::this_thread::sleep_for(kDeletionPollInterval)) {
-    const Status status = find_snapshot(options).status();
+    Status status = find_snapshot(options).status();
     if (has_error(status, ENOENT)) break;
-    RETURN_IF_ERROR(status);
+    if (!status.ok()) return status;
   }
   snapshot["state"] = "deleted";
   if (options.prints_json) print_json(snapshot);
