@@ -211,8 +211,10 @@ def run_fault(cluster: RoutedCluster, fault: Fault, options: argparse.Namespace)
     timeline = timeline_path.read_text()
     (cluster.log_directory / f"{fault.name}.{injector.start_time:.3f}.csv").write_text(
         f"# affected: {' '.join(affected_names)}\n{timeline}")
-    affected_ranks = {index * options.ranks_per_mount + offset for index, name in enumerate(cluster.nodes)
-                      if name in affected_names for offset in range(options.ranks_per_mount)}
+    # The monitor has the rank after the last one.
+    nodes_by_rank = [name for name in cluster.nodes for _ in range(options.ranks_per_mount)]
+    nodes_by_rank.append(cluster.nodes[-1])
+    affected_ranks = {rank for rank, name in enumerate(nodes_by_rank) if name in affected_names}
     meets_targets = report_fault(fault, parse_timeline(timeline, injector.start_time), affected_ranks)
     cluster.start_stopped_processes()
     if not json.loads(run_command(*command, "--phases=verify,cleanup"))["verified"]:
