@@ -52,8 +52,7 @@ class FaultInjector:
         self.duration_seconds = duration_seconds
         # The last node runs the monitor, whose failure would end the benchmark.
         self.candidates = random.sample(cluster.nodes[:-1], len(cluster.nodes) - 1)
-        self.metanode = self.find_metanode()
-        self.writer = next(name for name in self.candidates if name != self.metanode)
+        self.writer = self.candidates[0]
         self.leader = cluster.find_leader()
         self.start_time = 0.0
 
@@ -84,7 +83,7 @@ class FaultInjector:
             if role == "rack":
                 names |= {*cluster.racks[index], *self.candidates[index::len(cluster.racks)]}
             else:
-                names.add(self.leader if role == "leader" else self.metanode)
+                names.add(self.leader if role == "leader" else self.find_metanode())
         self.apply_fault(partial(cluster.power_off, list(names)))
         return list(names)
 
@@ -167,8 +166,9 @@ def report_fault(fault: Fault, calls: list[Call], affected_ranks: set[int]) -> b
     rates = [compute_write_rate(other_calls or calls, *interval)
              for interval in ((-WARM_UP_SECONDS / 2, 0), (0, fault.duration_seconds))]
     rate_share = rates[1] / max(rates[0], 1e-6)
-    if fault.min_rate_share and other_calls[-1].start_us < (fault.duration_seconds - 2) * 1e6:
-        raise BenchmarkError(f"the checkpoint ended before {fault.name}; raise --disk-size")
+    measured_seconds = fault.duration_seconds - 2 if fault.min_rate_share else 0
+    if calls[-1].start_us < measured_seconds * 1e6:
+        raise BenchmarkError(f"the checkpoint ended too early for {fault.name}; raise --disk-size")
     meets_targets = (longest_call.latency_us <= fault.max_call_seconds * 1e6 and error_count == 0
                      and rate_share >= fault.min_rate_share)
     timeline = " ".join(f"{compute_write_rate(other_calls or calls, second, second + 1):.0f}"
@@ -191,14 +191,12 @@ def run_fault(cluster: RoutedCluster, fault: Fault, options: argparse.Namespace)
                f"--ranks-per-mount={options.ranks_per_mount}",
                *(str(cluster.get_mount(name)) for name in cluster.nodes)]
     time_limit = WARM_UP_SECONDS + fault.duration_seconds + COOL_DOWN_SECONDS
+    injector = FaultInjector(cluster, Path(f"forecast-{seed}/checkpoint"), fault.duration_seconds)
     benchmark = subprocess.Popen(
         [*command, "--phases=checkpoint", f"--timeline={timeline_path}", f"--time-limit={time_limit}s"],
         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     wait_until(lambda: timeline_path.stat().st_size > 0, "the first call of the checkpoint")
-    warm_up_end_time = time.time() + WARM_UP_SECONDS
-    time.sleep(WARM_UP_SECONDS / 2)
-    injector = FaultInjector(cluster, Path(f"forecast-{seed}/checkpoint"), fault.duration_seconds)
-    time.sleep(max(0, warm_up_end_time - time.time()))
+    time.sleep(WARM_UP_SECONDS)
     affected_names = fault.inject(injector)
     if not fault.allows_errors_on_affected_nodes:
         cluster.restore_links()

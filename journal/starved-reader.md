@@ -25,3 +25,6 @@ Reads above 128 KiB keep exact tokens, because one request already serves many b
 At a load average of 300, the old build took 59 s and the new one 9 to 15 s. The best run took 2.5 s: it made 139 token requests, which waited 8.4 ms each.
 
 The reader still takes 10 to 30 times as long as without a conflict. Left to try: request the next window in the background, so that its wait overlaps with the reading of this one.
+
+A later run at a load average of 110 had 97 token requests, which took 3.4 s of the reader's 4.9 s in `read`. About 50 would cover the file without holes. The patch keeps its pin until a timer ends, even once the reader has left the window,
+so the reader's next request may wait for a writer that waits for that pin. That would explain why it gained nothing. Releasing the pin with the window is untried.
