@@ -106,6 +106,8 @@ The terrain's path has no change of its own, and its rates from 20% to 80% diffe
 
 ## What is left
 
+The last three rows led to [later changes](writers-on-700-machines.md) of the placement.
+
 | Finding | Idea |
 |---|---|
 | A slow machine pays for the payload, the log record and the append in turn. If its payload took only as long as the probe's, the other two would still limit it to about 0.6 of the probe. | [One durable phase](not-merged/one-durable-phase.md) removes one of the three round trips. |

@@ -32,7 +32,7 @@ It has no latencies, and does not retire regions. Each row adds one change.
 
 **The limit.** A disk could have at most 1.5 times the mean free space. A slow machine reached that when a third of the file system was full, and then got 1.5 times the mean share.
 Full stripes only need that no failure group has more than a nineteenth of all free space, so the constant is gone. The mean now counts each disk with its mean weight, because
-the empty slow disks would otherwise make all others look too full. The price: a file system that fills beyond about 85% then writes mostly to its slow machines, and the unintended part of the
+the empty slow disks would otherwise make all others look too full. The price: a file system that fills beyond an estimated 85% then writes mostly to its slow machines, and the unintended part of the
 imbalance doubles (a standard deviation of 5 points in place of 2.3), which is work for the rebalancer.
 
 **The peers.**
@@ -55,6 +55,8 @@ Shaped network, 24 machines of which one has a third of the link rate, 144 MiB e
 |---|---|---|---|
 | Before | 13.8 | 64 | 0.77 |
 | After | 11.2 | 26 | 0.83 |
+
+With 36 healthy machines, one run each gave 0.72 of the roofline with one rank and 0.75 with eight, together with other changes. **The targets of 0.75 and 0.80 are missed.**
 
 The rebalancer now also yields to reads, and for 20 s after heavy traffic.
 

@@ -23,10 +23,17 @@ Returning the preparation's ENOSPC to the write was rejected: it does not cover 
 
 Test: `SpaceLedgerTest.PreparedWriteRequestsNoReclamation`.
 
-## Not traced
+## The moves that did not end
 
 In the failing run, five moves had started and not ended at 86 s, and no compaction ended after 24.8 s. The slow disk takes 1 to 4 s for each operation, which may explain that.
 Meanwhile each refused write waited for the whole 32 s.
+
+That is common: of the 24 seeds from 9000 with the same options, 19 have a move that waits 35 to 81 s for the allocation of its target, while no copy took over 6 s. The table's commit took at most 4 ms of the longest waits.
+The rest is the `AllocateShardsRequest` to one block server, which has no timeout while its disk is in service, and which mostly succeeds in the end. In seed 9003, five such calls to one disk took 80 s each.
+
+Inferred from the code, not traced: the request waits in `MetadataStore::wait_for_space`, behind the replica writes that the slow disk's full log has not taken yet. Their senders need only a majority, so they do not slow down.
+
+Not fixed. A timeout of that call would count as a failure of the target, after three of which the compactor omits the disk.
 
 ## Verification
 

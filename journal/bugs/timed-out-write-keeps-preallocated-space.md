@@ -28,4 +28,4 @@ Test: `LastPreallocatedWriteWaitsForASlowWidening`, which was skipped on that er
 
 Another change of the timing made the test fail again, and 2 of 240 seeds afterwards. In the trace of one, the last write had logged its record before its call timed out, and its flush ended the preallocation.
 The repetition was therefore an [overwrite](overwrite-of-preallocated-range.md), whose ENOSPC is a known issue. The test had assumed that a failed call has no effect, which I14 does not promise.
-It now accepts ENOSPC only if the range already has the bytes of that write. Both seeds pass.
+It now accepts ENOSPC only if an earlier call for the range has failed with EIO, and the range has its bytes. Both seeds pass.

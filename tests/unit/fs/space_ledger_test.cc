@@ -265,19 +265,22 @@ void write_during_slow_widening(uint64_t seed, std::optional<uint64_t>& refused_
   Simulator& simulator = cluster.get_simulator();
   const FileHandle handle = cluster.get_node().get_handle(file.inode);
   const TimePoint deadline = simulator.get_time() + 60min;
+  std::optional<uint64_t> timed_out_offset;
   for (uint64_t offset = file.contents.size(); offset < size;) {
     const Buffer data = Buffer::copy_from(std::string(std::min(4 * kMiB, size - offset), 'x'));
     const auto result =
         cluster.get_node().start([&](FileSystem& fs) { return fs.write(handle, offset, data); });
     ASSERT_TRUE(simulator.run_until([&] { return result->has_value(); }, deadline - simulator.get_time()));
     // The call may time out.
+    if (has_error(result->value(), EIO)) timed_out_offset = offset;
     const bool is_refused = has_error(result->value(), ENOSPC);
     if (is_refused) {
       // A call that has timed out may have taken effect. Its repetition is then an overwrite, for which the
       // preallocation does not pay.
       const auto stored =
           cluster.get_node().run([&](FileSystem& fs) { return fs.read(handle, offset, data.size()); });
-      if (!stored.ok() || concatenate_buffers(*stored).get_view() != data.get_view()) {
+      if (timed_out_offset != offset || !stored.ok() ||
+          concatenate_buffers(*stored).get_view() != data.get_view()) {
         refused_offset = offset;
         return;
       }
