@@ -27,3 +27,12 @@ The cluster lived for 20 minutes, of which its start took 3. Each case ran once,
 This design has never run at the lab's size. Does the job of 3 TB and 200 GB complete, with every byte right, and at which share of the probe? Which of the metanodes, the leader,
 the connections and the slowest machines sets the pace with 2,800 ranks? Do a lapse, an expulsion, and the deaths of the metanode and of the leader each cost only seconds at the peak?
 The waits for sizes and appends grew from 64 to 253 machines, and first packets are delayed only above 256, so no smaller cluster answers this.
+
+It completes at 24.9 GB/s, which is 0.39 of the probe. [Where the time goes](where-the-time-goes.md) has the table and the causes. The cluster lived for 18 minutes, of which its start took 7.
+
+A rehearsal on 24 machines also explained the unfinished power loss. It first freezes the programs, and the kernel cannot freeze a thread that waits for a frozen FUSE daemon.
+
+## 64 machines: do the changes after that run gain on real links?
+
+The placement, the roles, the opens and the shared fetches of mappings were designed from the records of 700 machines, and tested only in models and on one machine, which has no stolen time.
+Does each phase gain against `8ff06373`, in three alternating runs? Do event loops with a real-time priority, which now wait for a core a quarter of the time, shorten the step?
