@@ -31,7 +31,7 @@ class RoleBalancer {
   // `users` are those that may get one of the roles.
   Task<> move_roles(Windows windows, std::set<Incarnation> users);
   Task<> fetch_load(Incarnation user, Loads& loads) const;
-  std::map<std::string, double> estimate_manager_loads(const Windows& windows) const;
+  std::map<std::string, double> estimate_manager_loads() const;
   // Sets window.spare_nodes, and adds their loads. If the managers' machines have some, it considers no
   // others.
   Task<> find_spare_nodes(InodeId id, RequestWindow& window, std::map<std::string, double> manager_loads,
@@ -55,6 +55,9 @@ class RoleBalancer {
   // Of the current review interval. A window starts with a remote request.
   Windows windows_;
   bool is_reviewing_ = false;
+  // The last review of each recent widely shared file with several watchers. Each read or write of such a
+  // file loads its token server, also after its role has left this node.
+  std::map<InodeId, TimePoint> watched_file_times_;
   // A node that has given a role away because of its load accepts none until this time.
   TimePoint refusal_end_ = TimePoint::min();
   // Until this time, other metanodes may have a load of this node from before its last widely shared role.
