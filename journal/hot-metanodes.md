@@ -68,7 +68,8 @@ An append through a relay has four serial round trips: to the relay, to the meta
 
 ## The processor time of a small append
 
-The goal of 100,000 appends a second from 700 mounts on 32 cores leaves 320 µs for each. The host was too busy to measure the rate. With 64 mounts on three of its cores, one run gave:
+The goal of 100,000 appends a second from 700 mounts on 32 cores leaves 320 µs for each. One run of `3f58fc79` on an idle machine made 36,533, so it is **missed**. An earlier version had 19,900. The two did not alternate, and many changes lie between them.
+With 64 mounts on three cores of a busy host, one run gave:
 
 | Part | µs for each append |
 |---|---|
