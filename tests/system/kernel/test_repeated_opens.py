@@ -1,4 +1,4 @@
-"""The open of a file that its node is writing does not ask the metanode for the size."""
+"""The open of a file that is being written asks no writer for the size."""
 
 import os
 import signal
@@ -46,3 +46,24 @@ os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND), b"y")
         process = subprocess.run([sys.executable, "-c", program, path], check=False)
     assert process.returncode == -signal.SIGXFSZ
     assert remote_path.read_bytes() == b"x" * 100
+
+
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_RDONLY])
+def test_first_open_beside_two_watchers_gets_the_size_without_a_recall(make_cluster, flags):
+    cluster = make_cluster(nodes=3, managers=1, block_servers=3)
+    writer_path, watcher_path, path = cluster.get_paths("file")
+
+    def get_total(name):
+        return sum(cluster.get_stats(index).get(name, 0) for index in range(3))
+
+    with open_descriptor(writer_path, os.O_RDWR | os.O_CREAT) as writer, \
+            open_descriptor(watcher_path, os.O_RDWR) as watcher:
+        for step in range(10):
+            os.pwrite((writer, watcher)[step % 2], b"x", step)
+        query_count = get_total("query_without_recall_count")
+        with open_descriptor(path, flags) as descriptor:
+            assert get_cached_size(descriptor) == 10
+            assert get_total("query_without_recall_count") > query_count
+            os.pwrite(writer, b"y", 10)
+            assert get_cached_size(descriptor) == 11
+            assert os.fstat(descriptor).st_mtime_ns == os.fstat(writer).st_mtime_ns
