@@ -52,6 +52,30 @@ Each write still passes the lock by itself: the kernel's copy, the comparison, t
 Writes of 250 bytes have no payload to store, so they gain nothing. 22 mounts x 32 ranks spent half of such a write on its token and a third on its log record, on a machine with a load average of 170.
 The target of 100,000 a second needs 220 µs for each write of a mount, which is less than one commit. It can only be met with the marker, or with a commit ahead of the request.
 
+## Records of 47 KB, and of 250 bytes
+
+[`patches/prefetch-medium-writes.patch`](patches/prefetch-medium-writes.patch), on `3f58fc79`, lowers the smallest prefetched write from 128 to 32 KiB. It alternated with `write_prefetch_size = 0` in one binary, with records of 47,008 bytes and
+a load average of 120 to 180. The shaped network had 22 machines with 16 ranks each, and a round trip of 10 ms. The figures are MB/s for each machine, or for all of the 4 x 16 ranks on loopback.
+
+| | Without | With |
+|---|---|---|
+| Shaped, `--step-barrier` | 1.1, 1.2, 1.1 | 1.6, 1.4, 1.5 |
+| Its median write, ms | 282, 274, 280 | 189, 190, 193 |
+| Shaped, no barrier (one run) | 3.2 | 3.9 |
+| Loopback | 49, 53, 54 | 44, 65, 113 |
+
+It is not merged. A write below 128 KiB can have an inline tail of up to a row, and its preparation holds the metadata reservation for that tail. In a nearly full area, the queued ranks could then hold the space that the owner of the inode lock needs. That is from reading.
+The tail should be reserved only when the request arrives.
+
+Writes of 250 bytes from 22 mounts x 32 ranks were profiled only on that busy machine, so the rate of 60,000 a second was not measured again, and nothing was changed for them.
+
+- A mount had 8 writes in progress on average, and 3.4% of the writes sent a report. So most run in parallel below the cached size, while the mounts in the lead pass their ranks through the lock one by one.
+- The token took 60% of a write, twice as long as its log record. A node has one token call in flight, so a request usually waits for two round trips. A second call in flight would carry only the second request of a burst.
+- The nodes' profile is flat: 12% in thread switches, 11% in sends, and 8% in the read of the caller's stack, which this kernel's offset defect requires.
+- `use_size_marker` gave 23,600 writes a second against 10,300 (one run each).
+
+Two designs are untried. The prefetcher could request only the token of a queued small write, which would shorten the serial part by over half. Or a node could send such writes to the metanode in one batch, like appends, with no token and no log record of their own.
+
 ## Wrong guesses
 
 - The first version stored up to 32 MiB at a time, which is 1.6 s of a link of 20 MB/s. We blamed that for the loss with 32 ranks, and limited it to four writes. That did not remove the loss, whose causes follow. The limit stays, unmeasured.
