@@ -53,6 +53,8 @@ When a call is admitted, the live bytes plus twice the reservations of calls are
 - The first reader of a shared file that is being written slowly now waits for a flush within 2 s of a write, instead of 100 ms.
 - Idle credit stays in a congested area for up to 1 s instead of 20 ms.
 
+The first version also deferred the flush of a shared file with buffered writes, so a crash could lose 2 s of them instead of 100 ms. An independent, model-labelled trial found that. Such a file now skips no timed flush.
+
 ## Not done
 
 A congested area still costs about one request for each write. Released reservations could return to the credit without a request, for the part that a packed flush has not used. That needs each reservation split by its purpose.

@@ -94,5 +94,6 @@ The simulator's watchers now get their first size in this way. A `stat` of such 
 
 ## Not done
 
-Neither change has been timed at full size. A late open still waits for the recall from all writers every 8 s, and for the rebuild after a move of the role.
+With both changes and those for small writes, the last open of 700 x 24 ranks took 4.01 and 3.03 s on an idle machine, and the last close 18 to 20 s. That misses the target of 3 s. The earlier figures are not from alternating runs with these.
+192 x 128 ranks and separate machines have not been timed again. A late open still waits for the recall from all writers every 8 s, and for the rebuild after a move of the role.
 The load of the small writes themselves has [its own entry](congested-reservations.md).

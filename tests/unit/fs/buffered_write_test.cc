@@ -156,6 +156,20 @@ TEST_F(BufferedWriteTest, TimerMakesTheWritesDurable) {
   EXPECT_EQ(read_blocks({0, 5}), "aaaa?");
 }
 
+TEST_F(BufferedWriteTest, DurableWritesToASharedFileDoNotDeferTheTimer) {
+  simulator_.get_config().flush_interval = 100ms;
+  reader_.write(inode_, 5000 * kBlockSize, "r");
+  // The grants for a quiet file are wide, which buffering needs.
+  simulator_.run_for(6s);
+  write_block(6000, 'b');
+  write_block(6000, 'c');
+  for (uint64_t index = 0; index < 4; ++index) write_block(index, 'a');
+  ASSERT_EQ(count_buffered_writes(), 4);
+  simulator_.run_for(200ms);
+  crash_writer();
+  EXPECT_EQ(read_blocks({0, 4}), "aaaa");
+}
+
 TEST_F(BufferedWriteTest, CloseMakesTheWritesDurable) {
   start_buffering();
   ASSERT_OK(flush_file(writer_, FlushCause::kClose));
