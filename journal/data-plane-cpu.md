@@ -88,7 +88,7 @@ On the idle machine, the backoff (`ed74324c`) then alternated three times with `
 So the read-back is repaired. The second checkpoint on each cluster is slower than the 2,088 to 2,595 of `d3893dae`, in another series, so the backoff may cost the writers something.
 The read-ahead of a writer's next extent made no prediction, and a mount read 1.04 bytes from the disks for each byte, against 1.01. The block servers' loops rose from 0.1 to 0.4 s with the tmpfs transfers, which have no such bound.
 
-With 22 mounts of 32 ranks and regions of 200 to 300 bytes, the idle machine fell from 20 to between 9 and 15 MB/s. **That is unexplained.** The busy one gave 10.5 and 11.0 MB/s, with 15.3 and 12.0 CPU s. Both versions
+With 22 mounts of 32 ranks and regions of 200 to 300 bytes, the idle machine fell from 20 to between 9 and 15 MB/s. [The metanode was the limit](shared-mapping-fetches.md). The busy one gave 10.5 and 11.0 MB/s, with 15.3 and 12.0 CPU s. Both versions
 send about one request to the metanode for each read (167,000 and 165,000), and fetched 0.8 and 1.5 million mappings.
 
 ## Wrong guesses
