@@ -163,16 +163,18 @@ def report_fault(fault: Fault, calls: list[Call], affected_ranks: set[int]) -> b
     longest_call = max(other_calls or calls, key=lambda call: call.latency_us)
     error_count = sum(call.error_number != 0
                       for call in (other_calls if fault.allows_errors_on_affected_nodes else calls))
-    rates = [compute_write_rate(other_calls or calls, *interval)
-             for interval in ((-WARM_UP_SECONDS / 2, 0), (0, fault.duration_seconds))]
-    rate_share = rates[1] / max(rates[0], 1e-6)
-    measured_seconds = fault.duration_seconds - 2 if fault.min_rate_share else 0
-    if calls[-1].start_us < measured_seconds * 1e6:
+    # On a fast machine, the first rank can finish its share of the space during the fault.
+    end_us = min(call.start_us for call in other_calls or calls if call.operation == "fsync")
+    measured_seconds = min(fault.duration_seconds, end_us / 1e6)
+    if measured_seconds <= (fault.duration_seconds / 2 if fault.min_rate_share else 0):
         raise BenchmarkError(f"the checkpoint ended too early for {fault.name}; raise --disk-size")
+    rates = [compute_write_rate(other_calls or calls, *interval)
+             for interval in ((-WARM_UP_SECONDS / 2, 0), (0, measured_seconds))]
+    rate_share = rates[1] / max(rates[0], 1e-6)
     meets_targets = (longest_call.latency_us <= fault.max_call_seconds * 1e6 and error_count == 0
                      and rate_share >= fault.min_rate_share)
     timeline = " ".join(f"{compute_write_rate(other_calls or calls, second, second + 1):.0f}"
-                        for second in range(round(fault.duration_seconds)))
+                        for second in range(int(measured_seconds)))
     print(f"| {fault.name} | {longest_call.latency_us / 1e6:.2f} ({longest_call.operation} at "
           f"{longest_call.start_us / 1e6:.1f} s) | {error_count} | {rates[0]:.0f} | {rate_share:.2f} "
           f"| {'met' if meets_targets else 'MISSED'} | {timeline} |", flush=True)
