@@ -44,3 +44,21 @@ An earlier run of `metadata-pages` had three calls with EIO that nobody traced. 
 ## A frozen machine
 
 A tool that freezes a cgroup before it kills its processes times out under load. The kernel cannot freeze a rank that waits for a frozen FUSE daemon: the group was not frozen after 10 s. After SIGKILL the ranks exited in 1.4 s.
+
+## An idle machine
+
+3f58fc79 with 256 mounts on 32 idle cores, one run of each. No call failed.
+
+| Fault | Result |
+|---|---|
+| The metanode; the leader; a rack | 4.38 s; 2.61 s; 4.30 s |
+| The leader and the metanode | 5.22 s |
+| A third of the nodes | 8.57 s |
+| One node for 25 s | 4.21 s on the others |
+| A link that flaps each second | 0.92 of the rate from second 5 on |
+| A link of 1 MB/s | **0.62**, and 0.82 from second 7 on |
+
+The checkpoint filled its share of the space after 17 s, which voided the flapping link's overall share of 0.60. The script now measures only until the first rank has finished. The cut of all nodes showed a rate of 0 before the fault,
+because the script took the monitor for the only unaffected rank. That is corrected too.
+
+If the flapping node is the metanode, nothing helps yet: a run with 16 mounts had 0.17 of the rate. The role does not leave such a node.

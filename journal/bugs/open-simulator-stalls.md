@@ -83,3 +83,8 @@ so a long operation is as likely as a hang. It passes on f515fb9 and c238bc7. We
 
 The removal of the confirmations changed the simulator's timing, and all four seeds now pass on other paths. That fixes nothing. A stall that matches seed 19009127 has a
 [directed test and a fix](../false-expulsions.md). The other three have no reproduction on the current code; `d6fd493` still shows them.
+
+## Seed 47301110 (open)
+
+On 997d21df with `--lapses --idle-locks`. One link between two nodes stays broken. Every verdict goes against the same node, which resumes, repeats its call, and lapses again after 10 s, with a longer delay each time.
+One operation of that node lasts over 60 s. Without lapses, its first expulsion fails the call. The check exempts only the other end of the link, and was not changed. No fix was tried.
