@@ -57,7 +57,8 @@ def test_new_files_inherit_the_policy(cluster):
     result = run_gyrefs("policy", "set", remote, "write_mode=durable", "--json")
     assert json.loads(result.stdout) == get_policy(local) == {"write_mode": "durable"}
     (local / "second").touch()
-    assert [get_policy(remote / name)["write_mode"] for name in ("first", "second")] == ["buffered", "durable"]
+    modes = [get_policy(remote / name)["write_mode"] for name in ("first", "second")]
+    assert modes == ["buffered", "durable"]
     assert os.listxattr(local) == []
 
 
@@ -100,7 +101,8 @@ def test_both_nodes_see_each_write(cluster):
             os.pwrite(writer, data, offset)
             assert os.fstat(reader if index % 7 == 0 else writer).st_size == len(expected)
             begin = max(0, offset - BLOCK_SIZE)
-            assert os.pread(reader if index % 100 == 0 else writer, 2 * MIB, begin) == expected[begin:][:2 * MIB]
+            descriptor = reader if index % 100 == 0 else writer
+            assert os.pread(descriptor, 2 * MIB, begin) == expected[begin:][:2 * MIB]
     assert remote_path.read_bytes() == expected
     assert cluster.get_stats(0)["buffered_write_count"] > 0
 
@@ -142,7 +144,8 @@ def test_synchronized_writes_survive_a_crash(cluster, client, cause):
 def test_lapse_fails_the_descriptors_of_a_file_with_lost_writes(cluster, client, flags):
     local, remote = cluster.mounts
     synced, unsynced = (client(os.open, local / name, flags | os.O_CREAT) for name in ("synced", "unsynced"))
-    sizes = [client(write_until_buffered, local, descriptor) * BLOCK_SIZE for descriptor in (synced, unsynced)]
+    sizes = [client(write_until_buffered, local, descriptor) * BLOCK_SIZE
+             for descriptor in (synced, unsynced)]
     client(os.fsync, synced)
     try:
         cluster.pause("node-0")
