@@ -43,8 +43,8 @@ reservation of merged writes, which lasts until their flush. Returning it once a
 - The first test of the log's trimming passed without its guard, because two older records held the log.
 
 - An independent test (model-labelled) found that `fsync` on another node returned 0 after the writer's death had lost its writes. The design had relied on the reader's EIO, but a job that trusts that `fsync` deletes its previous checkpoint.
-  The simulator's workload excused the writes of ended incarnations, so it could not find this.
-- The same test found that the retirement of an intent depends on the flush of the records, which a shared file can defer. A crash then lost writes that were 1.9 s old.
+  The simulator's workload excused the writes of ended incarnations, so it could not find this. See [the fix](bugs/remote-fsync-ignored-lost-writes.md).
+- The same test found that the retirement of an intent depends on the flush of the records, which a shared file can defer. A crash then lost writes that were 1.9 s old. See [the fix](bugs/deferred-flush-deferred-intent-retirement.md).
 
 ## Checks
 

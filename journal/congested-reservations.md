@@ -53,7 +53,7 @@ When a call is admitted, the live bytes plus twice the reservations of calls are
 - The first reader of a shared file that is being written slowly now waits for a flush within 2 s of a write, instead of 100 ms.
 - Idle credit stays in a congested area for up to 1 s instead of 20 ms.
 
-The first version also deferred the flush of a shared file with buffered writes, so a crash could lose 2 s of them instead of 100 ms. An independent, model-labelled trial found that. Such a file now skips no timed flush.
+The first version also deferred the flush of a shared file with buffered writes, so a crash could lose 2 s of them instead of 100 ms. An independent, model-labelled trial found that. [The intent now has its own task](bugs/deferred-flush-deferred-intent-retirement.md).
 
 ## Not done
 

@@ -12,6 +12,14 @@ Mapping make_lost_mapping(Range range) {
   return {.range = range, .kind = Mapping::Kind::kExtent, .region = space::kLostRegion};
 }
 
+bool is_lost(const Mapping& mapping) {
+  return mapping.kind == Mapping::Kind::kExtent && mapping.region == space::kLostRegion;
+}
+
+uint64_t count_lost_bytes(const proto::Inode& record, const Mapping& mapping) {
+  return record.is_buffered() && is_lost(mapping) ? mapping.range.get_length() : 0;
+}
+
 proto::Inode make_placeholder_record(uint32_t type) {
   proto::Inode record;
   record.set_mode(S_ISDIR(type) ? S_IFDIR | 0755 : S_IFREG | 0644);
@@ -75,6 +83,7 @@ void SalvagePlanner::add_mapping(const std::string& key, const std::string& valu
   check_gap({mapped_end_, mapping->offset()});
   mapped_end_ = mapping->offset() + mapping->length();
   mapped_bytes_ += mapping->length();
+  lost_bytes_ += count_lost_bytes(plan_.record, Mapping::parse(*mapping));
   touched_block_count_ += count_touched_blocks({mapping->offset(), mapped_end_});
 }
 
@@ -96,6 +105,7 @@ void SalvagePlanner::check_gap(Range gap) {
   plan_.changed_entries[make_key(KeyPrefix::kMapping, gap.end)] = message.SerializeAsString();
   plan_.lost_ranges.push_back(gap);
   mapped_bytes_ += gap.get_length();
+  lost_bytes_ += count_lost_bytes(plan_.record, make_lost_mapping(gap));
 }
 
 void SalvagePlanner::add_directory_entry(const std::string& key, const std::string& value) {
@@ -173,6 +183,11 @@ SalvagePlan SalvagePlanner::finish_plan() && {
   }
   if (record.has_touched_block_count()) record.set_touched_block_count(touched_block_count_);
   record.set_allocated_bytes(mapped_bytes_);
+  if (lost_bytes_ != record.lost_bytes() && lost_keys_.empty()) {
+    plan_.problems.push_back(
+        fmt::format("lost_bytes is {}, but {} are lost", record.lost_bytes(), lost_bytes_));
+  }
+  record.set_lost_bytes(lost_bytes_);
   if (preallocated_bytes_ != record.preallocated_bytes() && lost_keys_.empty()) {
     plan_.problems.push_back(fmt::format("preallocated_bytes is {}, but {} are preallocated",
                                          record.preallocated_bytes(), preallocated_bytes_));

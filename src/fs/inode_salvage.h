@@ -55,6 +55,7 @@ class SalvagePlanner {
   uint64_t mapped_bytes_ = 0;
   uint64_t preallocated_end_ = 0;
   uint64_t touched_block_count_ = 0;
+  uint64_t lost_bytes_ = 0;
   uint64_t preallocated_bytes_ = 0;
   bool has_versions_ = false;
   // The two indexes of a directory. Each record has its name.
@@ -64,6 +65,9 @@ class SalvagePlanner {
 
 // Returns a mapping whose reads fail with EIO.
 Mapping make_lost_mapping(Range range);
+bool is_lost(const Mapping& mapping);
+// Returns the contribution of `mapping` to the lost_bytes of `record`.
+uint64_t count_lost_bytes(const proto::Inode& record, const Mapping& mapping);
 
 // Returns the record that replaces a lost one. `type` is S_IFREG or S_IFDIR.
 proto::Inode make_placeholder_record(uint32_t type);

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <sys/stat.h>
 
 #include <numeric>
@@ -159,19 +160,41 @@ class BufferedWorkload final : public Workload {
     co_return *offset;
   }
 
-  // An fsync covers the writes of the other nodes too, unless their incarnation has ended.
+  bool has_ended_writer(const BufferedFile& file) const {
+    return std::ranges::any_of(file.writers,
+                               [&](Incarnation writer) { return ended_incarnations_.contains(writer); });
+  }
+
+  // The result is false if an fsync has reported a lost range.
+  static Task<Result<bool>> try_to_flush(fs::FileSystem& fs, fs::FileHandle handle, fs::FlushCause cause) {
+    const Status status = co_await fs.flush(handle, cause);
+    if (status.ok()) co_return true;
+    if (cause == fs::FlushCause::kFsync && has_error(status, EIO) &&
+        absl::EndsWith(status.message(), "bytes of the file are lost"))
+      co_return false;
+    co_return status;
+  }
+
+  // An fsync covers the writes of all incarnations, including those that have ended.
   Task<Status> flush_file(Client& client, BufferedFile& file, fs::FileHandle handle) {
     const fs::FlushCause cause =
         client.get_random_below(2) == 0 ? fs::FlushCause::kFsync : fs::FlushCause::kClose;
     const uint64_t start_moment = ++moment_;
-    CO_RETURN_IF_ERROR(co_await client.call([&](fs::FileSystem& fs) { return fs.flush(handle, cause); }));
+    CO_ASSIGN_OR_RETURN(const bool is_synced, co_await client.call([&](fs::FileSystem& fs) {
+      return try_to_flush(fs, handle, cause);
+    }));
+    if (!is_synced) {
+      if (!has_ended_writer(file))
+        client.report_violation(
+            fmt::format("inode {}: fsync has failed although no writer has ended", file.inode));
+      co_return Status();
+    }
     for (const auto& [index, writes] : file.writes_by_cell) {
       for (const auto& write : writes) {
         const bool is_covered =
-            cause == fs::FlushCause::kFsync || write->incarnation == client.node.get_incarnation();
-        if (is_covered && write->end_moment < start_moment &&
-            !ended_incarnations_.contains(write->incarnation))
-          file.synced_cells.insert({index, index + 1});
+            cause == fs::FlushCause::kFsync || (write->incarnation == client.node.get_incarnation() &&
+                                                !ended_incarnations_.contains(write->incarnation));
+        if (is_covered && write->end_moment < start_moment) file.synced_cells.insert({index, index + 1});
       }
     }
     co_return Status();
@@ -208,9 +231,8 @@ class BufferedWorkload final : public Workload {
                                           range.end, problem));
     };
     if (!data) {
-      const auto has_ended = [&](Incarnation writer) { return ended_incarnations_.contains(writer); };
       if (is_synced) report("has failed although they are synced");
-      if (std::ranges::none_of(file.writers, has_ended)) report("has failed although no writer has ended");
+      if (!has_ended_writer(file)) report("has failed although no writer has ended");
       co_return Status();
     }
     const std::optional<Cells> cells = decode_cells(*data, cell_size_);

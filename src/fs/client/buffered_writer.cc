@@ -12,6 +12,11 @@ namespace {
 constexpr uint64_t kDurableWriteCount = 2;
 constexpr Duration kMaxWriteInterval = 100ms;
 
+// Returns a reply without mappings.
+Task<Result<proto::GetMapReply>> fetch_map_summary(const NodeContext& context, CachedInode& inode) {
+  return fetch_committed_map(context, inode, {kMaxFileSize, kInfinity});
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> BufferedWriter::write(InodeReference inode, std::optional<uint64_t> offset,
@@ -49,7 +54,7 @@ Task<Result<std::optional<uint64_t>>> BufferedWriter::try_to_buffer(InodeReferen
   const Status status = covered ? co_await admission_.admit_write(inode, checked_mode) : Status();
   if (!covered || !status.ok() || !state.writable.contains(covered->range)) {
     buffer_.discard_batch(batch);
-    CO_RETURN_IF_ERROR(status);
+    if (!status.ok()) co_return status;
     co_return std::nullopt;
   }
 
@@ -73,12 +78,25 @@ Task<Status> BufferedWriter::synchronize(InodeReference inode, FlushCause cause)
   BufferedWrites& state = inode->dirty.buffered;
   state.recent_write_count = 0;
   if (GYREFS_GUARD(fsync_retirement)) co_await buffer_.synchronize(inode);
-  // Each other writer synchronizes before it gives up its write token.
+  // Each other writer synchronizes, or its log is replayed, before its write token is released.
   if (cause == FlushCause::kFsync && GYREFS_GUARD(remote_fsync))
     co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData), token::TokenMode::kRead);
-  co_return state.has_lost_writes&& GYREFS_GUARD(buffer_failure_report)
-      ? make_error(EIO, "a buffered write has been lost")
-      : Status();
+  if (state.has_lost_writes && GYREFS_GUARD(buffer_failure_report))
+    co_return make_error(EIO, "a buffered write has been lost");
+  if (cause == FlushCause::kFsync && GYREFS_GUARD(remote_loss_report))
+    co_return co_await check_lost_bytes(std::move(inode));
+  co_return Status();
+}
+
+Task<Status> BufferedWriter::check_lost_bytes(InodeReference inode) {
+  CO_ASSIGN_OR_RETURN(proto::GetMapReply reply, co_await fetch_map_summary(context_, *inode));
+  // A dirty write of this node may have replaced the lost bytes.
+  if (reply.lost_bytes() > 0) {
+    co_await flusher_.flush(inode);
+    CO_ASSIGN_OR_RETURN(reply, co_await fetch_map_summary(context_, *inode));
+  }
+  if (reply.lost_bytes() == 0) co_return Status();
+  co_return make_error(EIO, fmt::format("{} bytes of the file are lost", reply.lost_bytes()));
 }
 
 bool BufferedWriter::count_recent_write(BufferedWrites& state) const {
@@ -118,8 +136,7 @@ Task<Result<uint64_t>> BufferedWriter::get_file_size(InodeReference inode, Range
   if (inode->contents.size) co_return *inode->contents.size;
   // Taken first, because a flush may complete while the reply travels.
   const uint64_t dirty_end = inode->dirty.summarize(log_.get_durable_position()).end();
-  CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await fetch_committed_map(context_, *inode, {kMaxFileSize, kInfinity}));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await fetch_map_summary(context_, *inode));
   inode->publication.observe_generation(reply.generation());
   inode->publication.observe_readable_size({reply.generation(), reply.size()});
   const uint64_t size = std::max(reply.size(), dirty_end);
@@ -135,7 +152,7 @@ Task<Status> BufferedWriter::publish_write(InodeReference inode, CoveredRange co
   const SizeVersion version = publisher_.record_write_end(*inode, covered.range.end);
   covered.pin.reset();
   co_await inodes_.invalidate_pages(inode->id, covered.range);
-  CO_RETURN_IF_ERROR(status);
+  if (!status.ok()) co_return status;
   CO_RETURN_IF_ERROR(co_await publisher_.publish_size(inode, version));
   if (is_append) co_await inodes_.update_size_after_append(inode, version);
   co_return Status();

@@ -8,12 +8,13 @@ namespace gyrefs::fs {
 // docs/internals/buffered-writes.md.
 class BufferedWriter {
  public:
-  BufferedWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, WriteBuffer& buffer,
+  BufferedWriter(const NodeContext& context, InodeCache& inodes, WriteLog& log, Flusher& flusher,
                  SizePublisher& publisher, ChangeAdmission& admission, FileWriter& durable_writer)
       : context_(context),
         inodes_(inodes),
         log_(log),
-        buffer_(buffer),
+        flusher_(flusher),
+        buffer_(flusher.get_buffer()),
         publisher_(publisher),
         admission_(admission),
         durable_writer_(durable_writer) {}
@@ -22,6 +23,7 @@ class BufferedWriter {
   Task<Result<uint64_t>> write(InodeReference inode, std::optional<uint64_t> offset, Buffer data,
                                CheckedMode checked_mode);
   // See FileSystem::flush. Fails with EIO if a write of this node has been lost since the file was opened.
+  // With FlushCause::kFsync, it also fails while the file has a lost range.
   Task<Status> synchronize(InodeReference inode, FlushCause cause);
 
  private:
@@ -33,6 +35,8 @@ class BufferedWriter {
   // Like write, but returns nullopt without any effect if the write has to be durable.
   Task<Result<std::optional<uint64_t>>> try_to_buffer(InodeReference inode, std::optional<uint64_t> offset,
                                                       Buffer data, CheckedMode checked_mode);
+  // Fails with EIO if the file has a lost range.
+  Task<Status> check_lost_bytes(InodeReference inode);
   // Counts a write. Returns false while an intent would cost more commits than it saves.
   bool count_recent_write(BufferedWrites& state) const;
   // Returns the range of the write, which is writable, or nullopt.
@@ -46,6 +50,7 @@ class BufferedWriter {
   NodeContext context_;
   InodeCache& inodes_;
   WriteLog& log_;
+  Flusher& flusher_;
   WriteBuffer& buffer_;
   SizePublisher& publisher_;
   ChangeAdmission& admission_;

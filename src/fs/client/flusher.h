@@ -17,7 +17,7 @@ class Flusher {
   Task<> flush(InodeReference inode);
   Task<> flush_all();
   // Flushes within Config::flush_interval, or at once if the log is filling. Continued writes to a shared
-  // file are flushed less often.
+  // file are flushed less often, but an intent is always retired within that interval.
   void schedule_flush(const InodeReference& inode);
   // Returns the node's data tokens on `range` in the background.
   void start_token_release(const InodeReference& inode, Range range);
@@ -34,6 +34,9 @@ class Flusher {
  private:
   Task<> flush_records(InodeReference inode, storage::LogPosition last_position);
   Task<> run_flush_timer();
+  // Returns within Config::flush_interval, or once the log is under pressure.
+  Task<> wait_for_flush_timer();
+  Task<> run_scheduled_retirement(InodeReference inode);
   // Both return the sequence of the last write to flush, 0 for none, or kInfinity for all.
   Task<storage::LogPosition> wait_until_flush_is_due(const CachedInode& inode);
   storage::LogPosition select_due_writes(const CachedInode& inode, TimePoint deadline) const;

@@ -25,10 +25,6 @@ uint64_t count_inline_bytes(const std::vector<Mapping>& mappings) {
   return byte_count;
 }
 
-bool is_lost(const Mapping& mapping) {
-  return mapping.kind == Mapping::Kind::kExtent && mapping.region == space::kLostRegion;
-}
-
 }  // namespace
 
 uint64_t WriteBuffer::get_merge_limit() const {

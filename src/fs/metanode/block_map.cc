@@ -1,6 +1,7 @@
 #include "fs/metanode/block_map.h"
 
 #include "base/range_set.h"
+#include "fs/inode_salvage.h"
 #include "fs/metanode/preallocation_map.h"
 #include "fs/snapshot/version_writer.h"
 
@@ -29,6 +30,7 @@ void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<M
     change.transaction.put(*inode.object, make_mapping_key(mapping.range.end), value);
     allocated_bytes += mapping.range.get_length();
     block_count += count_touched_blocks(mapping.range);
+    inode.record.set_lost_bytes(inode.record.lost_bytes() + count_lost_bytes(inode.record, mapping));
   };
   for (const Mapping& mapping : mappings) {
     if (mapping.kind == Mapping::Kind::kExtent) store(mapping);
@@ -49,6 +51,7 @@ void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_ma
   for (const Mapping& old : old_mappings.get_mappings()) {
     change.transaction.erase(*inode.object, make_mapping_key(old.range.end));
     inode.record.set_allocated_bytes(inode.record.allocated_bytes() - old.range.get_length());
+    inode.record.set_lost_bytes(inode.record.lost_bytes() - count_lost_bytes(inode.record, old));
     if (inode.record.has_touched_block_count())
       inode.record.set_touched_block_count(inode.record.touched_block_count() -
                                            count_touched_blocks(old.range));

@@ -170,6 +170,46 @@ TEST_F(BufferedWriteTest, DurableWritesToASharedFileDoNotDeferTheTimer) {
   EXPECT_EQ(read_blocks({0, 4}), "aaaa");
 }
 
+TEST_F(BufferedWriteTest, TimerMakesTheWritesDurableWhileTheFlushOfASharedFileIsDeferred) {
+  simulator_.get_config().flush_interval = 100ms;
+  // The write of reader_ splits the token of writer_ into two ranges.
+  writer_.write(inode_, 2 * kGiB, "w");
+  reader_.write(inode_, kGiB, "r");
+  writer_.write(inode_, 2 * kGiB, "w");
+  ASSERT_OK(flush_file(writer_, FlushCause::kClose));
+  start_buffering();
+  const auto count_flushes = [&] { return writer_.get_process().get_metrics().get_counter("flush_count"); };
+  const uint64_t old_flush_count = count_flushes();
+  simulator_.run_for(200ms);
+  ASSERT_EQ(count_flushes(), old_flush_count);
+  crash_writer();
+  EXPECT_EQ(read_blocks({0, 4}), "aaaa");
+}
+
+TEST_F(BufferedWriteTest, FsyncOnAnotherNodeFailsUntilTheLostRangeIsOverwritten) {
+  ASSERT_OK(flush_file(reader_));
+  start_buffering();
+  crash_writer();
+  EXPECT_ERROR(EIO, flush_file(reader_));
+  EXPECT_ERROR(EIO, flush_file(nodes_[1]));
+  EXPECT_OK(flush_file(reader_, FlushCause::kClose));
+  const uint64_t size = get_attributes(inode_).size;
+  reader_.write(inode_, 0, std::string(size - 1, 'r'));
+  EXPECT_ERROR(EIO, flush_file(reader_));
+  reader_.write(inode_, size - 1, "r");
+  EXPECT_OK(flush_file(reader_));
+}
+
+TEST_F(BufferedWriteTest, FsyncOnAnotherNodeFailsUntilTheLostRangeIsTruncated) {
+  start_buffering();
+  run_lapse();
+  EXPECT_ERROR(EIO, flush_file(reader_));
+  ASSERT_OK(reader_.truncate_file(inode_, 2 * kBlockSize + 1));
+  EXPECT_ERROR(EIO, flush_file(reader_));
+  ASSERT_OK(reader_.truncate_file(inode_, 2 * kBlockSize));
+  EXPECT_OK(flush_file(reader_));
+}
+
 TEST_F(BufferedWriteTest, CloseMakesTheWritesDurable) {
   start_buffering();
   ASSERT_OK(flush_file(writer_, FlushCause::kClose));
@@ -179,6 +219,17 @@ TEST_F(BufferedWriteTest, CloseMakesTheWritesDurable) {
 
 TEST_F(BufferedWriteTest, FsyncOnAnotherNodeMakesTheWritesDurable) {
   start_buffering();
+  ASSERT_OK(flush_file(reader_));
+  crash_writer();
+  EXPECT_EQ(read_blocks({0, 5}), "aaaa?");
+}
+
+TEST_F(BufferedWriteTest, FsyncAfterAnOpenWithoutARecallMakesTheWritesDurable) {
+  nodes_[1].get_handle(inode_);
+  start_buffering();
+  const uint64_t old_count = simulator_.get_counter_total("query_without_recall_count");
+  reader_.get_handle(inode_);
+  ASSERT_GT(simulator_.get_counter_total("query_without_recall_count"), old_count);
   ASSERT_OK(flush_file(reader_));
   crash_writer();
   EXPECT_EQ(read_blocks({0, 5}), "aaaa?");
