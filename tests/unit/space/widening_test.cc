@@ -6,6 +6,7 @@ namespace gyrefs::space {
 namespace {
 
 constexpr uint64_t kNarrowRowSize = 3 * kSectorPayloadSize;
+constexpr uint64_t kWideRowSize = 4 * kSectorPayloadSize;
 
 Buffer make_filler(uint64_t size) {
   Buffer payloads = Buffer::allocate_zeroed(size);
@@ -18,6 +19,15 @@ Buffer make_filler(uint64_t size) {
 size_t count_narrow_regions(SpaceCluster& cluster) {
   return std::ranges::count_if(cluster.load_table().regions,
                                [](const auto& entry) { return entry.second.layout.shards.size() < 6; });
+}
+
+// Counts the narrow regions whose live bytes need as many rows in the wide layout, which has the same parity.
+size_t count_regions_without_widening_gain(SpaceCluster& cluster) {
+  return std::ranges::count_if(cluster.load_table().regions, [](const auto& entry) {
+    const Region& region = entry.second;
+    return region.layout.get_shape() == StripeShape{3, 2} &&
+           divide_rounding_up(region.live_bytes.get_total_length(), kWideRowSize) >= region.live_row_count;
+  });
 }
 
 void set_disk_latency(SpaceCluster& cluster, DiskId disk, Duration latency) {
@@ -33,12 +43,12 @@ class WideningTest : public testing::Test {
     cluster_.get_simulator().run_for(15s);
   }
 
-  void restart_disk_and_widen() {
+  void restart_disk_and_widen(size_t expected_narrow_count = 0) {
     cluster_.release_all_regions();
     EXPECT_GT(count_narrow_regions(cluster_), 0);
     cluster_.get_fixture().get_block_server(2).restart();
     cluster_.get_simulator().run_for(40s);
-    EXPECT_EQ(count_narrow_regions(cluster_), 0);
+    EXPECT_EQ(count_narrow_regions(cluster_), expected_narrow_count);
   }
 
   SpaceCluster cluster_{{.disk_size = 16 * kMiB}};
@@ -49,12 +59,31 @@ TEST_F(WideningTest, RestoresTheCapacityUnderANewLeader) {
   cluster_.expect_readable(1, writes);
   cluster_.get_fixture().find_leader()->get_process().crash();
   cluster_.get_simulator().run_for(30s);
-  restart_disk_and_widen();
+  // The sizes are random, so the last region can have only a few rows.
+  cluster_.release_all_regions();
+  restart_disk_and_widen(count_regions_without_widening_gain(cluster_));
+  EXPECT_EQ(count_narrow_regions(cluster_), count_regions_without_widening_gain(cluster_));
   // The fill overwrites the sectors of the layouts that node 1 has cached.
   append(writes, cluster_.fill(0));
   EXPECT_GT(sum_sizes(writes), cluster_.get_usage().total_bytes * 97 / 100);
   for (const DiskId disk : {0, 1}) cluster_.get_fixture().get_block_server(disk).crash();
   cluster_.expect_readable(1, writes);
+}
+
+TEST_F(WideningTest, NewLeaderWidensTheSmallestRegionThatSavesARow) {
+  const StoredData stored = cluster_.write(0, 4 * kNarrowRowSize);
+  cluster_.get_fixture().find_leader()->get_process().crash();
+  cluster_.get_simulator().run_for(30s);
+  restart_disk_and_widen();
+  cluster_.expect_consistent({stored});
+}
+
+TEST_F(WideningTest, KeepsARegionThatNeedsAsManyRowsInTheWideLayout) {
+  const StoredData stored = cluster_.write(0, 3 * kNarrowRowSize);
+  restart_disk_and_widen(/*expected_narrow_count=*/1);
+  EXPECT_EQ(cluster_.get_status().compaction_region_count(), 0);
+  for (const DiskId disk : {0, 1}) cluster_.get_fixture().get_block_server(disk).crash();
+  cluster_.expect_readable(1, {stored});
 }
 
 TEST_F(WideningTest, NeverReturnsOtherBytesForAFreedExtent) {
