@@ -16,7 +16,9 @@ class MetadataWorkload final : public Workload {
     File& file = files_[client.name];
     if (file.inode == 0) {
       const auto created = co_await client.call([&](fs::FileSystem& fs) {
-        return fs.create(directory_, std::to_string(++file_count_), {.mode = S_IFREG});
+        file.number = ++file_count_;
+        prior_snapshot_counts_[file.number] = client.root_snapshots->succeeded_count;
+        return fs.create(directory_, std::to_string(file.number), {.mode = S_IFREG});
       });
       if (!check_status(client, created.status())) co_return;
       file.inode = created->inode;
@@ -46,8 +48,8 @@ class MetadataWorkload final : public Workload {
     for (uint64_t number = 1; number <= file_count_; ++number) {
       const Status status = co_await client.call(
           [&](fs::FileSystem& fs) { return fs.unlink(directory_, std::to_string(number)); });
-      if (has_error(status, ENOSPC) && !client.has_snapshots)
-        client.report_violation("a removal has failed with ENOSPC");
+      if (has_error(status, ENOSPC) && !may_be_in_snapshot(client, number))
+        client.report_violation("the removal of a file that is in no snapshot has failed with ENOSPC");
     }
   }
 
@@ -58,6 +60,8 @@ class MetadataWorkload final : public Workload {
 
   struct File {
     InodeId inode = 0;
+    // The file name, in decimal.
+    uint64_t number = 0;
     // The value of each record, or 0 if a failed call has left it unknown.
     std::vector<uint32_t> records;
   };
@@ -92,13 +96,19 @@ class MetadataWorkload final : public Workload {
     co_return Status();
   }
 
-  static Task<Status> shorten_file(Client& client, File& file) {
+  // Returns false if every snapshot is older than the file `number`. A deleted snapshot counts, because its
+  // versions are removed asynchronously.
+  bool may_be_in_snapshot(const Client& client, uint64_t number) const {
+    return client.root_snapshots->started_count > prior_snapshot_counts_.at(number);
+  }
+
+  Task<Status> shorten_file(Client& client, File& file) {
     file.records.resize(client.get_random_below(file.records.size() + 1));
     const Status status = co_await client.call([&](fs::FileSystem& fs) -> Task<Status> {
       co_return (co_await fs.set_attributes(file.inode, {.size = file.records.size() * kStride})).status();
     });
-    if (has_error(status, ENOSPC) && !client.has_snapshots)
-      client.report_violation("a truncation has failed with ENOSPC");
+    if (has_error(status, ENOSPC) && !may_be_in_snapshot(client, file.number))
+      client.report_violation("the truncation of a file that is in no snapshot has failed with ENOSPC");
     co_return status;
   }
 
@@ -126,6 +136,8 @@ class MetadataWorkload final : public Workload {
   InodeId directory_ = 0;
   // By the name of the client that writes it.
   std::map<std::string, File> files_;
+  // By file number: SnapshotCreations::succeeded_count at the start of the creation of the file.
+  std::map<uint64_t, uint64_t> prior_snapshot_counts_;
   uint64_t file_count_ = 0;
   uint32_t write_count_ = 0;
   bool is_removal_started_ = false;

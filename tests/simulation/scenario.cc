@@ -248,7 +248,7 @@ class Scenario {
                          {},
                          {}});
     }
-    for (Client& client : clients) client.has_snapshots = options_.has_snapshots;
+    for (Client& client : clients) client.root_snapshots = &root_snapshots_;
     if (phase_ == Phase::kSetUp && &process == nodes_.front()) {
       if (options_.has_buffered_files && !options_.has_faults) {
         const auto attributes = co_await clients.front().call(
@@ -350,6 +350,7 @@ class Scenario {
   std::vector<SimulatedProcess*> nodes_;
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<std::string> violations_;
+  SnapshotCreations root_snapshots_;
   Phase phase_ = Phase::kSetUp;
   Condition phase_changed_;
   size_t finished_node_count_ = 0;

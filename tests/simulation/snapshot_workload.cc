@@ -166,12 +166,14 @@ class SnapshotWorkload final : public Workload {
                                                           .is_of_project = client.get_random_below(4) == 0,
                                                           .creation = {++clock_, kInfinity}});
     ++creation_count_;
+    if (!snapshot.is_of_project) ++client.root_snapshots->started_count;
     const absl::Cleanup end_creation = [&] { --creation_count_; };
     const Status status = co_await client.call(
         [directory = get_directory(snapshot), name = snapshot.name](fs::FileSystem& file_system) {
           return create_snapshot(file_system, directory, name);
         });
     if (status.ok()) snapshot.creation.end = ++clock_;
+    if (status.ok() && !snapshot.is_of_project) ++client.root_snapshots->succeeded_count;
     if (!status.ok() && !has_error(status, EIO) && !has_error(status, EBUSY))
       client.report_violation("cannot create a snapshot: " + status.ToString());
   }

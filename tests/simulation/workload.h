@@ -18,6 +18,13 @@ struct Watcher {
   cluster::Membership* membership = nullptr;
 };
 
+// Counts the calls that create a snapshot of the whole file system. One that has failed may still take
+// effect.
+struct SnapshotCreations {
+  uint64_t started_count = 0;
+  uint64_t succeeded_count = 0;
+};
+
 // One application thread on a node. It ends with the node's process.
 struct Client {
   // Runs `operation` like Node::run. EIO is a violation unless the call has timed out, the session or the
@@ -91,8 +98,8 @@ struct Client {
   // Runs when a call returns anything but EIO.
   std::function<void()> on_call_result = nullptr;
   bool has_short_timeouts = false;
-  // The removal or truncation of a file in a snapshot may fail with ENOSPC.
-  bool has_snapshots = false;
+  // Shared by all clients of a scenario.
+  SnapshotCreations* root_snapshots = nullptr;
 };
 
 // Random operations on one part of the file system, and the check of their results.
