@@ -67,17 +67,33 @@ Only size notices had relays. A `chown`, the rename of a watched directory, and 
 `HolderCalls` now sends all four. The relay forwards the serialized request by its method id, so a new type needs one line. A relay [below the services](not-merged/call-relays.md) would also cover requests to the managers,
 but it delays each by a batch interval. The poll of the quota manager still calls each node itself.
 
-## A pending write as the proof
+## A pending write as the proof (reverted)
 
-On 253 machines, over half of the queries found no extension in progress, because the leading ranks had finished or were between two announcements. Any write in progress explains a unique time just as well.
+On 253 machines, over half of the queries found no extension in progress, because the leading ranks had finished or were between two announcements. The assumption was that any write in progress explains a unique time just as well.
 
 | Option | Verdict |
 |---|---|
 | Wait briefly for the next report | Writes below the announced size send none. |
 | A flag in the flush batches | A message that arrives after the `stat` may have been sent before it, and its write may have returned. |
 | A flag in the answers to the recall | It saves the second round, but the first still waits for the slowest machine. |
-| **Ask four writers that were writing at the last recall** | Chosen: one round trip to a fast node. |
+| **Ask four writers that were writing at the last recall** | Merged, then reverted: one round trip to a fast node. |
 
-Only a write that has not taken its time counts. One that is already logged could precede a `utimes`, whose time the `stat` would then replace. `spec/sizes.pml` has the new rule, and finds a counterexample without the question.
+Only a write that had not taken its time counted. One that is already logged could precede a `utimes`, whose time the `stat` would then replace. `spec/sizes.pml` had the rule, and found a counterexample without the question.
 
 On 700 machines the median `stat` took 36 ms, and 29 ms in a second run. That also includes [a metanode on an idle machine](hot-metanodes.md), and the two were not separated.
+
+### Why it was reverted
+
+A pending write can still fail. The metanode had then shown T and committed T + 1 ns for a write without effect. With `997d21df`, `simulate --seed 47300589 --timeouts --operation-timeout 1`
+reported a change time that advanced by 2 ns without a change. The design had accepted this, because ext4 updates the times before a write can fail. But the simulator's checker requires
+unchanged times after a call without effect, and the model missed the case because its writes never fail. An extension has no such problem: its size is announced only once it is durable.
+
+| Option | Verdict |
+|---|---|
+| Count only writes that are logged | They have taken their time, which can precede a `utimes`. |
+| The writer replies once its pending write is durable | The `stat` waits for a payload write and a log write. It needs a new ordering rule against `utimes`. Not built or measured. |
+| A failed write restores the times | A `stat` has already shown T, so the time would go back. |
+| **Recall the delegations unless an extension is being announced** | Chosen |
+
+`PendingWriteTest.WriteThatTimesOutWithoutEffectChangesNoTime` fails with the mechanism. The 36 ms and 29 ms above were measured with it, and the latency on 700 machines without it is unmeasured.
+The mechanism is in [stat-during-pending-write.patch](patches/stat-during-pending-write.patch), with base commit `f19af488`.

@@ -4,7 +4,7 @@
  * src/fs. See README.md.
  *
  * Guards: -DNO_TIME_ANNOUNCEMENT, -DNO_CROSSING_GRANT, -DNO_CROSSING_RECALL, -DNO_OWN_SIZE, -DNO_DURABLE_SIZE,
- * -DNO_PIN_FOR_REPORT, -DNO_UNIQUE_TIME, -DNO_PENDING_EXTENSION, -DNO_PENDING_WRITE.
+ * -DNO_PIN_FOR_REPORT, -DNO_UNIQUE_TIME, -DNO_PENDING_EXTENSION.
  */
 
 #define NODE_COUNT 2
@@ -29,8 +29,6 @@ typedef Node {
   /* A recall has arrived since the start of the report in flight. */
   bool is_recalled;
   bool has_pin;
-  /* A write has begun, and has not taken its time. */
-  bool has_pending_write;
   byte latest_time;
   byte known_announced_size;
   byte dirty_time;
@@ -96,7 +94,6 @@ proctype run_writer(byte index) {
   do
   :: expected_value > FINAL_SIZE -> break
   :: else ->
-    node[index].has_pending_write = true;
 #ifdef NO_PIN_FOR_REPORT
     /* The time is reported while the payload is written. */
     atomic {
@@ -105,11 +102,9 @@ proctype run_writer(byte index) {
       RAISE(reported_time, node[index].latest_time)
     }
     node[index].has_pin = true;
-    node[index].has_pending_write = false;
 #else
     atomic {
       node[index].has_pin = true;
-      node[index].has_pending_write = false;
       allocate_time();
       node[index].dirty_time = node[index].latest_time;
       needs_report = !node[index].has_delegation
@@ -206,8 +201,6 @@ proctype run_monitor() {
   /* All writes had returned before the last stat began. */
   bool was_idle;
   bool is_idle;
-  /* A writer has answered that it has a pending write. */
-  bool has_found_write;
   do
   :: stat_count == STAT_COUNT -> break
   :: else ->
@@ -221,18 +214,12 @@ proctype run_monitor() {
       read_end[0] = 0;
       read_end[1] = 0
     }
-#ifdef NO_PENDING_WRITE
-    has_found_write = true;
-#else
-    has_found_write = node[0].has_pending_write || node[1].has_pending_write;
-#endif
     if
-    /* A write is or was in progress, so the stat recalls nothing. */
+    /* A write is in progress, so the stat asks no writer. */
     :: atomic {
 #ifndef NO_PENDING_EXTENSION
-        size > announced_size || has_found_write;
+        size > announced_size;
 #endif
-        has_found_write = false;
         stat_size = sent_size;
         change_time = MAX(change_time, reported_time) + 1;
         assert(change_time >= expected_value && stat_size >= minimum_size);
@@ -246,7 +233,6 @@ proctype run_monitor() {
         goto wait_for_announcement
       }
     :: atomic {
-        has_found_write = false;
         pending_mask = delegated_mask;
         granted_since_recall_mask = 0
       }

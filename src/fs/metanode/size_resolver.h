@@ -42,10 +42,6 @@ class SizeResolver {
   Task<Result<Query>> run_query(InodeId id, bool needs_times);
   Task<Status> run_round(InodeId id, const Batcher<Query, InodeId>::Batch& queries);
   std::optional<uint64_t> find_size_without_recall(const LockedInode& inode) const;
-  // Returns true if a write is in progress at some time during the call. May unlock `inode` meanwhile.
-  Task<Result<bool>> detect_write_in_progress(LockedInode& inode);
-  // Asks some of state.busy_writers, and returns at the first that has one.
-  Task<bool> find_pending_write(InodeId id, SizeState& state);
   Task<Status> answer_during_write(LockedInode& inode, uint64_t size,
                                    const Batcher<Query, InodeId>::Batch& queries);
   Task<Result<proto::DirtyState>> recall_delegations(LockedInode& inode, bool needs_times);

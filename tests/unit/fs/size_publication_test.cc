@@ -901,7 +901,7 @@ TEST_F(PendingExtensionTest, WriteFromASlowerClockChangesTheTimeAfterAFailover) 
   EXPECT_GT(get_attributes(first_writer_).modification_time, during.modification_time);
 }
 
-// Three writers need relays. The payload of first_writer_ waits for the disks, and a recall has found that.
+// Three writers need relays. A write of first_writer_ blocks on the disks before it takes its time.
 class PendingWriteTest : public StreamingWriterTest {
  protected:
   void SetUp() override {
@@ -910,15 +910,18 @@ class PendingWriteTest : public StreamingWriterTest {
     StreamingWriterTest::SetUp();
     write_region(metanode_, 1);
     partition_from_disks(first_writer_);
+  }
+  void TearDown() override {
+    network_.heal_all();
+    StreamingWriterTest::TearDown();
+  }
+
+  void start_pending_write() {
     write_ = first_writer_.start([file = first_writer_.get_handle(inode_)](FileSystem& fs) {
       return fs.write(file, 0, Buffer::allocate_zeroed(kWriteSize));
     });
     simulator_.run_for(10ms);
     before_ = get_attributes(watcher_);
-  }
-  void TearDown() override {
-    finish_write();
-    StreamingWriterTest::TearDown();
   }
 
   void finish_write() {
@@ -930,12 +933,25 @@ class PendingWriteTest : public StreamingWriterTest {
   std::shared_ptr<std::optional<Status>> write_;
 };
 
-TEST_F(PendingWriteTest, StatSendsNoNoticeAndShowsTheWritesThatHaveReturned) {
-  write_region(second_writer_, 2);
-  const uint64_t notice_count = get_count("size_notice_count");
+TEST_F(PendingWriteTest, WriteThatTimesOutWithoutEffectChangesNoTime) {
+  const Duration timeout = std::exchange(simulator_.get_config().operation_timeout, 1s);
+  start_pending_write();
+  simulator_.get_config().operation_timeout = timeout;
   const Attributes during = get_attributes(watcher_);
-  EXPECT_EQ(get_count("size_notice_count"), notice_count);
-  EXPECT_EQ(get_count("stat_during_write_count"), 1);
+  ASSERT_FALSE(write_->has_value());
+  EXPECT_ERROR(EIO, wait_for_result(write_));
+  network_.heal_all();
+  simulator_.run_for(1s);
+  for (const Attributes& attributes : {during, get_attributes(watcher_)}) {
+    EXPECT_EQ(attributes.modification_time, before_.modification_time);
+    EXPECT_EQ(attributes.change_time, before_.change_time);
+  }
+}
+
+TEST_F(PendingWriteTest, StatShowsTheWritesThatHaveReturned) {
+  start_pending_write();
+  write_region(second_writer_, 2);
+  const Attributes during = get_attributes(watcher_);
   EXPECT_EQ(during.size, 3 * kWriteSize);
   EXPECT_GT(during.modification_time, before_.modification_time);
   finish_write();
@@ -943,6 +959,7 @@ TEST_F(PendingWriteTest, StatSendsNoNoticeAndShowsTheWritesThatHaveReturned) {
 }
 
 TEST_F(PendingWriteTest, TimeStaysTheSameAfterTheWriteHasReturned) {
+  start_pending_write();
   finish_write();
   const WallTime time = get_attributes(watcher_).modification_time;
   EXPECT_GT(time, before_.modification_time);
@@ -950,12 +967,14 @@ TEST_F(PendingWriteTest, TimeStaysTheSameAfterTheWriteHasReturned) {
 }
 
 TEST_F(PendingWriteTest, StatShowsTheTimeAndTheSizeOfASetattr) {
+  start_pending_write();
   ASSERT_OK(metanode_.truncate_file(inode_, kInitialSize));
   ASSERT_OK(
       metanode_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.modification_time = 5}); }));
   const Attributes attributes = get_attributes(watcher_);
   EXPECT_EQ(attributes.size, kInitialSize);
   EXPECT_EQ(attributes.modification_time, 5);
+  finish_write();
 }
 
 TEST_F(StreamingWriterTest, SizeQueryAndNewWatcherRecallNoTimeDelegation) {
