@@ -15,13 +15,16 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Authorization at the metanode](authorization.md)
 - [The baseline](baseline.md)
 - [How the forecast benchmark measures](benchmark-method.md)
+- [Buffered files](buffered-files.md)
 - [Inspecting callers without blocking the event loop](caller-inspection.md)
 - [Errors and expulsion inside a node](cancellation-and-errors.md)
 - [Space for a catch-up](catch-up-space.md)
 - [The checkpoint on 96 one-core machines](checkpoint-on-many-machines.md)
 - [Reading a checkpoint back through a new metanode](checkpoint-read-back.md)
+- [The choice of shards in a large cluster](choice-of-shards.md)
 - [Settings that the cluster holds, and disk format 2](cluster-settings.md)
 - [Starting hundreds of machines at once](cold-start.md)
+- [Small writes in a congested metadata area](congested-reservations.md)
 - [The speed of the forecast cycle after the exactness changes](cycle-regression.md)
 - [Damage beyond the fault tolerance, and its repair](damage-and-repair.md)
 - [One data mover, executed by the block servers](data-mover.md)
@@ -39,6 +42,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Exact sizes and modification times](exact-sizes.md)
 - [Shorter stalls after the loss of a node](failover.md)
 - [False expulsions, and a leader that no node hears](false-expulsions.md)
+- [Faults at the peak of a checkpoint on 256 mounts](fault-targets.md)
 - [Fault tests with real processes](fault-testing.md)
 - [Deleting a large file](file-deletion.md)
 - [File times after a wrong clock](file-times.md)
@@ -51,12 +55,16 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Which thread talks to /dev/fuse](fuse-threads.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [Detection of disabled guards](guard-detection.md)
+- [The metanodes and relays of a large job](hot-metanodes.md)
 - [What io_uring does to a direct I/O file](io-uring-requests.md)
+- [Attributes and names in the kernel's cache](kernel-cache.md)
 - [Wait cycles through kernel locks](kernel-wait-cycles.md)
 - [A failed call has no later effect](late-effects.md)
 - [The cluster manager's lease](leader-election.md)
+- [The loss of the leader's machine](leader-failover-at-scale.md)
 - [Starting and stopping a local cluster](local-cluster-launcher.md)
 - [File leases and locks on directories](local-kernel-locks.md)
+- [Lock calls after the loss of a node and a manager](lock-intents.md)
 - [Long runs of the fault tests up to `d6fd493`](long-runs.md)
 - [Reports of lost data and lost metadata](loss-reports.md)
 - [A lost lock stops the mount, and uncontended locks are reclaimed](lost-locks-stop-the-mount.md)
@@ -90,6 +98,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Portable packages](portable-packages.md)
 - [POSIX ACLs](posix-acls.md)
 - [Reserving space for fallocate](preallocation.md)
+- [Appends that wait for the kernel's inode lock](queued-appends.md)
 - [Writes that wait for the kernel's inode lock](queued-writes.md)
 - [Projects and quotas](quotas.md)
 - [A partition between the nodes is resolved in one decision](rack-partitions.md)
@@ -107,6 +116,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Self-verifying sectors and row-by-row coding](sector-format.md)
 - [The forecast cycle on separate machines](separate-machines.md)
 - [Block servers allocate their own disks](shard-table.md)
+- [The mappings of a read-back](shared-mapping-fetches.md)
 - [Shared mappings and O_TMPFILE](shared-mappings.md)
 - [One mechanism for each job](shared-mechanisms.md)
 - [Sizes that a call shows before a kernel has them](shown-sizes.md)
@@ -116,9 +126,11 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Watchers that nobody waits for](size-marker.md)
 - [Writing around a slow block server](slow-block-server.md)
 - [The slowest machines of a job](slow-machines.md)
+- [One flapping or slow link among the ranks](slow-watchers.md)
 - [Small reads](small-reads.md)
 - [Packing small runs](small-run-packing.md)
 - [The cost of small durable writes](small-write-cost.md)
+- [Snapshots](snapshots.md)
 - [One ledger of space](space-ledger.md)
 - [Calls that the kernel splits](split-calls.md)
 - [A sequential reader beside random writers](starved-reader.md)
@@ -144,11 +156,14 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Unreadable sectors and corrupt log batches](unreadable-sectors.md)
 - [Leases on a clock that NTP does not slew](unslewed-clock.md)
 - [Refusing daemons and callers that cannot be corrected](unsupported-callers.md)
+- [Setting a time without a flush](utimes-without-flush.md)
 - [Versioned blocks: a circular log on each block server](versioned-blocks.md)
 - [Distributing views and renewing leases](view-distribution.md)
 - [Waits for application threads have no timeout](waits-without-timeout.md)
+- [Where the time goes on 700 machines](where-the-time-goes.md)
 - [When a write returns](write-acknowledgement.md)
 - [Log, copies or erasure coding, by write size](write-size-thresholds.md)
+- [Placement and the leader's work for 700 writers](writers-on-700-machines.md)
 
 ## Experiments that were not merged
 

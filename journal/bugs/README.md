@@ -24,7 +24,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [One damaged sector took a disk out of service](corrupt-superblock.md)
 - [cpio restored one file's contents under the names of another](cpio-merges-files.md)
 - [A created directory got a private id after a remote rename](created-directory-gets-private-id.md)
-- [Open: the pause of a daemon does not count toward the timeout](daemon-pause-extends-timeout.md)
+- [The pause of a daemon did not count toward the timeout](daemon-pause-extends-timeout.md)
 - [A damaged log is reported after a clean repair and a crash](damaged-log-report-after-repair.md)
 - [A switch to `data_only` defeated the check of `disk remove`](data-only-switch.md)
 - [The documented replacement on a new host was refused](default-failure-group-of-a-new-host.md)
@@ -244,7 +244,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A write-only descriptor relied on the size watch of another descriptor](size-watch-of-another-descriptor.md)
 - [A shutdown cut a slow split call short](slow-split-call-cut-by-shutdown.md)
 - [A smaller added disk got no data](small-disk-gets-no-data.md)
-- [`splice` ends at an obsolete size during a local truncation (open)](splice-ends-at-an-obsolete-size.md)
+- [`splice` ended at an obsolete size during a local truncation](splice-ends-at-an-obsolete-size.md)
 - [`splice` failed with EIO on a healthy node](splice-error-under-marker.md)
 - [The splice barrier missed a call whose descriptor was closed](splice-with-closed-descriptor.md)
 - [`splice` calls from one pipe to different files added their timeouts](splices-from-one-pipe-add-timeouts.md)
@@ -255,6 +255,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Repeated expulsions for a stalled revoke cause no admission delay](stalled-revokes-bypass-admission-delay.md)
 - [A standby manager executes a finished disk command again](standby-repeats-disk-command.md)
 - [`mkdir` timed out on a saturated machine, without a fault](starved-mount-search.md)
+- [A `stat` missed an append that had timed out](stat-on-the-metanode-misses-a-timed-out-append.md)
 - [`gyrefs status` aborts if it cannot write a large report](status-aborts-on-write-error.md)
 - [`status` was healthy while a replaced disk was still empty](status-healthy-with-empty-disk.md)
 - [A start with zeroed disks in place of the region table's replicas frees all data](swapped-disks-trim-all-data.md)
