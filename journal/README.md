@@ -144,6 +144,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [One timeout for each system call](system-call-deadline.md)
 - [All nodes read one file](terrain-reads.md)
 - [Duration of the test command](test-duration.md)
+- [Test of buffered files and snapshots](test-of-buffered-files-and-snapshots.md)
 - [Test of lapses, prefetches, quotas and shared mappings](test-of-lapses-and-prefetches.md)
 - [Independent test of lost locks, request leases and unmounts](test-of-lost-locks.md)
 - [Test of disk admission and disk stamps](test-of-swapped-disks.md)
@@ -180,7 +181,15 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 
 Each is named in an entry, with its base commit.
 
+- [buffered-overwrite-check.patch](patches/buffered-overwrite-check.patch)
 - [data-plane-experiments.patch](patches/data-plane-experiments.patch)
+- [kernel-cache.patch](patches/kernel-cache.patch)
+- [leader-load-test.patch](patches/leader-load-test.patch)
+- [placement-model.patch](patches/placement-model.patch)
 - [posix-acls.patch](patches/posix-acls.patch)
+- [prefetch-medium-writes.patch](patches/prefetch-medium-writes.patch)
 - [reader-window-pin.patch](patches/reader-window-pin.patch)
+- [splice-cut-at-cached-size.patch](patches/splice-cut-at-cached-size.patch)
+- [stat-during-pending-write.patch](patches/stat-during-pending-write.patch)
 - [writable-shared-mappings.patch](patches/writable-shared-mappings.patch)
+- [write-path-experiments.patch](patches/write-path-experiments.patch)

@@ -35,7 +35,7 @@ The old rule for congestion looked only at the size of a batch. A saturated mach
 | The next 34 s | 39 to 40 GB/s | 71 ms each, of which 51 between the relay and the metanode. The lock of each mount was nearly always held. |
 | The rest | 24 to 34 GB/s, and the tail | Other limits |
 
-The spare node with both roles used a third of a core for its event loop, and its machine was 50% busy. The median rank waited 0.01 s for sizes. The monitor's median `stat` took 36 ms, against 180 ms on 253 machines before.
+The spare node with both roles used a third of a core for its event loop, and its machine was 50% busy. The median rank waited 0.01 s for sizes. The monitor's median `stat` took 36 ms, against 180 ms on 253 machines before, with a shortcut that was [reverted since](stat-during-extension.md).
 Direct appends are no alternative at that rate: the token server, which gets one request for each write, spent 160 µs of its machine's time outside the daemon on each.
 
 **The first version made the read-back slow.** Its role moved 45 times in 131 s, each time to a cold cache.

@@ -36,3 +36,19 @@ A rehearsal on 24 machines also explained the unfinished power loss. It first fr
 
 The placement, the roles, the opens and the shared fetches of mappings were designed from the records of 700 machines, and tested only in models and on one machine, which has no stolen time.
 Does each phase gain against `8ff06373`, in three alternating runs? Do event loops with a real-time priority, which now wait for a core a quarter of the time, shorten the step?
+
+Only the checkpoint gains at this size. GB/s of three alternating runs with four ranks on each mount, in their order, with every byte verified. The probe wrote 8.3 and read 8.0.
+
+| | `8ff06373` | `23d7628e` | The same under `chrt --reset-on-fork --rr 1` |
+|---|---|---|---|
+| Checkpoint | 4.47, 4.64, 3.99 | 5.04, 5.00, 4.53 | 5.13, 5.21, 4.12 |
+| From 20% to 80% of it, MB/s for each machine | 76, 82, 69 | 86, 87, 84 | 88, 89, 88 |
+| Append: p50, ms | 67, 80, 145 | 50, 54, 54 | 45, 49, 48 |
+| CPU s/GB of the daemons | 5.9, 5.6, 5.7 | 5.7, 5.5, 5.9 | 6.3, 6.3, 6.7 |
+| Cold terrain | 5.39, 6.16, 5.99 | 6.06, 5.89, 5.40 | 6.64, 6.40, 5.72 |
+| Read-back | 7.74, 7.82, 7.68 | 8.05, 7.69, 6.77 | 8.41, 7.90, 7.45 |
+
+The checkpoint gained 8 to 13% in each pair. The reads did not, and the last read-back lost 12%: 64 readers do not saturate a metanode, so this run neither confirms nor refutes the shared fetches.
+The real-time priority gained 3 to 10% for reads and about 3% for the steady checkpoint, for an eighth more CPU time. That is too little for threads that could starve the ranks, so it is no setting.
+
+The waits that 700 machines showed do not occur at this size, so their fixes remain unmeasured. The cluster lived for 7 minutes.

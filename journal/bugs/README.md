@@ -28,6 +28,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A damaged log is reported after a clean repair and a crash](damaged-log-report-after-repair.md)
 - [A switch to `data_only` defeated the check of `disk remove`](data-only-switch.md)
 - [The documented replacement on a new host was refused](default-failure-group-of-a-new-host.md)
+- [A deferred flush also deferred the retirement of an intent](deferred-flush-deferred-intent-retirement.md)
 - [A delayed rename from outside the PID namespace detached a mount (partly open)](delayed-rename-detaches-mount.md)
 - [Mounts on entries of GyreFS were detached](detached-mounts.md)
 - [A write to a slow disk waits for a minute for write-backs](direct-write-waits-for-slow-write-backs.md)
@@ -137,6 +138,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Overwrites get ENOSPC beside a block server that is cut off from the others (open)](open-overwrites-beside-partitioned-server.md)
 - [A manager from before a format installs its disk table](open-previous-manager-restores-disk-table.md)
 - [Six simulator seeds stall for 60 s (one is open)](open-simulator-stalls.md)
+- [An open without a recall omitted the write mode](open-without-recall-omitted-write-mode.md)
 - [An orphan from its holder's tick was not refused after a wraparound of the ids](orphan-after-id-wraparound.md)
 - [An orphan without a fork record wrote under a lost lock](orphan-without-fork-record.md)
 - [An orphaned job went on writing after the loss of its lock](orphaned-job-writes.md)
@@ -172,6 +174,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [The test of refused trims refused no trim](refused-trim-test-refused-no-trim.md)
 - [A node without links to the block servers rejoins and blocks its own recovery](rejoin-without-disk-links-blocks-recovery.md)
 - [A relayed change count made a harmless rollback look like a loss](relayed-count-reports-false-loss.md)
+- [`fsync` on another node ignored lost buffered writes](remote-fsync-ignored-lost-writes.md)
 - [A remote truncation inspects a process once for each opening thread](remote-truncation-slow-beside-threads.md)
 - [A removed working directory gives ESTALE after an expulsion](removed-directory-after-expulsion.md)
 - [A removed disk delays every later failover by 4.3 s](removed-disk-delays-failover.md)
