@@ -45,8 +45,6 @@ class SizeNotifier {
 
  private:
   Task<> wait_for_admitted_changes(InodeReference inode);
-  Task<Result<proto::PendingWriteReply>> report_pending_write(const proto::PendingWriteRequest& request,
-                                                              rpc::CallContext&);
   Task<Result<proto::SizeNoticeReply>> answer_notice(const proto::SizeNotice& notice, rpc::CallContext&);
 
   NodeContext context_;
