@@ -2,7 +2,7 @@
 
 ## Question and method
 
-What limits the main job at its full size? One run of `07e2d9df`, which is `6038575b` with a first version of the [spare nodes](../docs/internals/metanode-role.md), and without the later changes to placement and reads.
+What limits the main job at its full size? One run of `6038575b` with a first version of the [spare nodes](../docs/internals/metanode-role.md), and without the later changes to placement and reads.
 
 700 virtual machines with two cores each had a node, a block server and four ranks. Three more had a manager and an idle mount. Traffic passes through a user-space tunnel on the same cores, which
 connects to a peer at its first packet. Processor speeds differ by up to a factor of 2. Every byte was verified from another machine.
