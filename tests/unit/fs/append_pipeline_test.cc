@@ -149,6 +149,7 @@ TEST_F(AppendPipelineTest, OverloadedRelayIsReplacedByTheMostIdleSenderWithoutSt
     };
     simulator_.run_for(12s);
     std::vector<uint64_t> counts;
+    counts.reserve(nodes_.size());
     for (TestNode& node : nodes_) counts.push_back(count_batches(node));
     simulator_.run_for(200ms);
     std::vector<size_t> indexes;

@@ -44,6 +44,7 @@ TEST_F(CongestedWriteTest, WritesArePackedByTheirNodesAndFewReservationsAreRefus
   const InodeId log = nodes_[0].create_file("log");
   simulator_.get_network().get_options().maximum_latency = 10ms;
   std::vector<std::shared_ptr<std::optional<Status>>> results;
+  results.reserve(kNodeCount * kRanksPerNode);
   for (size_t rank = 0; rank < kNodeCount * kRanksPerNode; ++rank) {
     results.push_back(nodes_[rank / kRanksPerNode].start(
         [=](FileSystem& fs) { return run_rank(fs, checkpoint, log, rank); }));
