@@ -90,3 +90,17 @@ The same profile showed that each block server compared every disk's name with e
 | The log record beside the payload | Not built. The log took 3% of the ranks' time on 700 machines, and a prefetched payload has nothing to overlap. |
 | Scheduler slices of 100 µs for the event loops (`slice`) | On 24 machines the loops waited for a core a quarter of the time. In a test program beside busy processes of other sessions, the mean wake-up took 150 to 170 µs in place of 330 to 500. Not measured in a checkpoint. |
 | All transfers, or all FUSE reads, on the event loop; other jobs before transfers; no spinning | Not measured |
+
+## The cost on one machine
+
+`8ff06373` alternated with `51a34ac6`, which has all changes after the run on 700 machines, snapshots and buffered files. Each run made four checkpoints of 4 GiB on a new cluster with 16 mounts and 6 disks in memory,
+on 32 idle cores, after one warm-up of each version.
+
+| Run | `8ff06373`, MB/s | `51a34ac6` |
+|---|---|---|
+| 1 | 3,702; 3,697; 3,496; 3,111 | 3,658; 2,194; 2,423; 2,937 |
+| 2 | 3,517; 3,510; 3,527; 3,449 | 3,433; 2,641; 2,532; 3,217 |
+| 3 | 3,580; 3,272; 3,455; 3,436 | 3,455; 3,690; 3,484; 3,518 |
+
+The first checkpoints are equal. **In two runs of three, the second and third lost a quarter to two fifths, for an unknown reason.** Untested guesses: they allocate new pages of tmpfs because the deleted
+checkpoint's space returns later, or they overlap with that deletion.
