@@ -5,18 +5,23 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import json
 import os
+import queue
 import signal
 import subprocess
 import sys
+import threading
+from pathlib import Path
 
 import pytest
 from fault_support import get_leader
-from harness import open_descriptor, run_concurrently, wait_until
+from harness import open_descriptor, run_concurrently, run_gyrefs, wait_until
 from system_calls import call_fcntl_lock, expect_error, open_on_failing_node
 
 LOCK_FAMILIES = ["posix", "ofd", "flock"]
-# Enough files for every manager to serve the locks of some.
+MANAGERS = {"manager-0", "manager-1", "manager-2"}
+# Enough files for every token server to serve the locks of some.
 FILE_COUNT = 24
 # How long a call must stay unanswered to count as waiting.
 BLOCKING_TIMEOUT = 0.5
@@ -213,27 +218,75 @@ def test_expelled_holder_cannot_write_under_its_lost_lock(cluster, open_on_each_
             assert os.pread(reopened, 3, 0) == b"new"
 
 
-@pytest.mark.parametrize("victim_role", ["leader", "follower"])
+def start_blocked_lock_calls(executor, argument_lists):
+    """Submits `set_lock` with each of `argument_lists`. Returns the futures once all wait for a mount."""
+    thread_ids = queue.Queue()
+
+    def report_thread_and_set_lock(arguments):
+        thread_ids.put(threading.get_native_id())
+        set_lock(*arguments)
+
+    futures = [executor.submit(report_thread_and_set_lock, arguments) for arguments in argument_lists]
+    for _ in futures:
+        path = Path(f"/proc/self/task/{thread_ids.get(timeout=RECOVERY_TIMEOUT)}/wchan")
+        wait_until(lambda: "request_wait_answer" in path.read_text())
+    return futures
+
+
+def get_token_server(path):
+    return json.loads(run_gyrefs("inspect", path, "--json").stdout)["token_server"]
+
+
+@pytest.mark.parametrize("victim_role", ["leader", "leader_and_token_server", "token_server"])
 def test_locks_and_lock_calls_outlast_a_manager_failover(cluster, open_on_each_mount, executor, victim_role):
     families = [LOCK_FAMILIES[index % len(LOCK_FAMILIES)] for index in range(FILE_COUNT)]
     held_files = [(family, *open_on_each_mount(f"held-{index}")) for index, family in enumerate(families)]
     free_files = [(family, open_on_each_mount(f"free-{index}")[3]) for index, family in enumerate(families)]
+    victim = first_leader = get_leader(cluster)
+    if victim_role != "leader":
+        # The first leader gets no token shard. After a handover, each of the other two serves some.
+        cluster.terminate(first_leader)
+        cluster.start(first_leader)
+        wait_until(lambda: get_leader(cluster) != first_leader)
+        victim = get_leader(cluster)
+        if victim_role == "token_server":
+            [victim] = MANAGERS - {first_leader, victim}
+        for prefix in ("held", "free"):
+            assert victim in (get_token_server(cluster.mounts[0] / f"{prefix}-{index}")
+                              for index in range(FILE_COUNT))
     for family, holder, *_ in held_files:
         set_lock(family, holder, fcntl.F_WRLCK)
-    waits = [executor.submit(set_lock, family, waiter, fcntl.F_WRLCK, True)
-             for family, _, waiter, *_ in held_files]
+    waits = start_blocked_lock_calls(executor, [(family, waiter, fcntl.F_WRLCK, True)
+                                                for family, _, waiter, *_ in held_files])
     assert is_blocked(waits[-1])
 
-    leader = get_leader(cluster)
-    cluster.kill(leader if victim_role == "leader" else min({"manager-0", "manager-1"} - {leader}))
     # These calls do not wait for other locks, but must wait for the recovery: ROMIO aborts on a lock error.
-    conflicts = [executor.submit(set_lock, family, contender, fcntl.F_RDLCK)
-                 for family, _, _, contender, _ in held_files]
-    grants = [executor.submit(set_lock, family, descriptor, fcntl.F_WRLCK)
-              for family, descriptor in free_files]
-    assert not all(grant.done() for grant in grants)
+    # While the other managers are stopped, no call can end and the recovery cannot start.
+    conflicting_calls = [(family, contender, fcntl.F_RDLCK) for family, _, _, contender, _ in held_files]
+    cluster.pause(*MANAGERS - {victim})
+    try:
+        cluster.kill(victim)
+        conflicts = start_blocked_lock_calls(executor, conflicting_calls)
+        grants = start_blocked_lock_calls(executor, [(*file, fcntl.F_WRLCK) for file in free_files])
+        assert not any(call.done() for call in conflicts + grants)
+    finally:
+        cluster.resume(*MANAGERS - {victim})
     assert [grant.exception(RECOVERY_TIMEOUT) for grant in grants] == [None] * FILE_COUNT
     assert all(isinstance(conflict.exception(RECOVERY_TIMEOUT), BlockingIOError) for conflict in conflicts)
+
+    # The death of a leader without shards delays lock calls only later, when the other managers' leases end.
+    def repeat_lock_calls():
+        for conflicting_call, free_file in zip(conflicting_calls, free_files):
+            with expect_error(errno.EWOULDBLOCK):
+                set_lock(*conflicting_call)
+            set_lock(*free_file, fcntl.F_UNLCK)
+            set_lock(*free_file, fcntl.F_WRLCK)
+
+    def is_victim_recovered():
+        return any(f"recovered {victim} " in log for log in cluster.read_logs().values())
+
+    run_concurrently([lambda: wait_until(is_victim_recovered)], background=[repeat_lock_calls])
+    repeat_lock_calls()
 
     assert not any(wait.done() for wait in waits)
     for (family, holder, *_), wait in zip(held_files, waits):
