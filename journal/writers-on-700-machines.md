@@ -102,5 +102,4 @@ on 32 idle cores, after one warm-up of each version.
 | 2 | 3,517; 3,510; 3,527; 3,449 | 3,433; 2,641; 2,532; 3,217 |
 | 3 | 3,580; 3,272; 3,455; 3,436 | 3,455; 3,690; 3,484; 3,518 |
 
-The first checkpoints are equal. **In two runs of three, the second and third lost a quarter to two fifths, for an unknown reason.** Untested guesses: they allocate new pages of tmpfs because the deleted
-checkpoint's space returns later, or they overlap with that deletion.
+The first checkpoints are equal. **In two runs of three, the second and third lost a quarter to two fifths.** [The probable cause](repeated-checkpoints.md) is a short stall of a block server, whose effect lasted 10 s.

@@ -201,6 +201,40 @@ TEST(RepairTest, RewritesAPieceWhoseServerIsSilent) {
   cluster.expect_consistent(writes);
 }
 
+// Returns the shard count of each of `write_count` writes of node 0, which start 500 ms after the previous
+// one.
+std::vector<size_t> list_stripe_widths(SpaceCluster& cluster, size_t write_count,
+                                       std::vector<StoredData>& writes) {
+  std::vector<size_t> widths;
+  while (widths.size() < write_count) {
+    const RegionId region = writes.emplace_back(cluster.write(0, 100 * kKiB)).extents[0].region;
+    widths.push_back(cluster.load_table().regions.at(region).layout.shards.size());
+    cluster.get_simulator().run_for(500ms);
+  }
+  return widths;
+}
+
+TEST(RepairTest, NarrowsStripesForOneSecondAfterOneStall) {
+  SpaceCluster cluster;
+  std::vector<StoredData> writes = cluster.write_many(0, 4, 100 * kKiB);
+  SimulatedProcess& server = cluster.get_fixture().get_block_server(3);
+  server.pause();
+  cluster.get_simulator().schedule_after(200ms, [&server] { server.resume(); });
+  EXPECT_THAT(list_stripe_widths(cluster, 6, writes), testing::ElementsAre(5, 5, 6, 6, 6, 6));
+  cluster.expect_consistent(writes);
+}
+
+TEST(RepairTest, RetriesADiskThatStaysSlowOnlyOnce) {
+  SpaceCluster cluster;
+  std::vector<StoredData> writes = cluster.write_many(0, 4, 100 * kKiB);
+  auto& rates = cluster.get_simulator().get_network().get_options().bytes_per_second_by_receiver;
+  rates[cluster.get_fixture().get_block_server(3).get_host()] = 16 * kKiB;
+  EXPECT_THAT(list_stripe_widths(cluster, 12, writes), testing::Each(5));
+  EXPECT_EQ(cluster.get_count("probe_space_stalled_shard_cancelled"), 2);
+  rates.clear();
+  cluster.expect_consistent(writes);
+}
+
 TEST(RepairTest, StopsWritingToASlowDisk) {
   SpaceCluster cluster;
   cluster.get_fixture().get_disk(3).get_options() = {.minimum_latency = 20ms, .maximum_latency = 30ms};
