@@ -8,8 +8,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from audit_history import (CORRUPT_VALUE, INITIAL_VALUE, LOCKED_APPEND, SEVERAL_CALLS, SHORT_COUNT,
-                           SPLIT_RING_READ, Call, Fault)
+from audit_history import (CACHED_READ, CORRUPT_VALUE, INITIAL_VALUE, LOCKED_APPEND, QUOTA_LIMIT,
+                           SEVERAL_CALLS, SHORT_COUNT, SNAPSHOT_READ, SPLIT_RING_READ, Call, Fault)
 
 STALL_LIMIT = 60
 # A call fails with EIO after 55 s, less a margin.
@@ -18,16 +18,18 @@ MINIMUM_TIMEOUT = 50
 REJOIN_TIME = 30
 # A node that has rejoined needs this long to correct the kernel's directory entries.
 PATH_UPDATE_TIME = 1
+# A node that is silent for at most this long is back before the default `expulsion_timeout` of 30 s.
+MAXIMUM_LAPSE_DURATION = 25
 # The errors of a node that is dead, is unmounting or has been expelled.
 FAULT_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 # By method. EFAULT stands for SIGBUS, and getcwd gives ENOENT in a dead mount that has been detached.
 EQUIVALENTS_OF_EIO = {("mapping", "EFAULT"), ("getcwd", "ENOENT")}
 # These calls use the kernel's cached size, pages or names, which a change updates on one node after another.
 NON_ATOMIC_METHODS = {"sendfile", "splice", "copy_file_range", "libaio", "io_uring", SPLIT_RING_READ,
-                      "mapping", "getcwd"}
-PAGE_CACHE_METHODS = {"sendfile", "splice", "mapping"}
+                      "mapping", "getcwd", CACHED_READ}
+PAGE_CACHE_METHODS = {"sendfile", "splice", "mapping", CACHED_READ}
 # The system calls of these methods also have their own records.
-COMPOUND_METHODS = {SEVERAL_CALLS, "copy_file_range"}
+COMPOUND_METHODS = {SEVERAL_CALLS, "copy_file_range", "command", SNAPSHOT_READ}
 # The kernel's cached size while its node has no lease.
 SIZE_MARKER = 2**63 - 2**50 + 12345
 
@@ -353,7 +355,8 @@ def must_survive_expulsion(call: Call, faults: list[Fault]) -> bool:
 
 
 def check_availability(calls: list[Call], faults: list[Fault], enospc_kinds: Iterable[str]) -> Iterator[str]:
-    expected_errors = {("create", "EEXIST"), ("discard", "ENOENT"), ("claim", "ENOENT"),
+    expected_errors = {("create", "EEXIST"), ("discard", "ENOENT"), ("claim", "ENOENT"), ("grow", "EDQUOT"),
+                       ("map_shared", "ENODEV"),
                        *((kind, "ENOSPC") for kind in enospc_kinds)}
     changes = select_calls(calls, "set")
     for call in calls:
@@ -381,13 +384,88 @@ def check_availability(calls: list[Call], faults: list[Fault], enospc_kinds: Ite
         yield f"P1 {node} could not read all files after the last change"
 
 
+def check_lapses(calls: list[Call], faults: list[Fault]) -> Iterator[str]:
+    """A node that is paused or isolated for less than `expulsion_timeout` sees only a stall."""
+    def is_lapse(fault: Fault) -> bool:
+        return (fault.description.split()[0] in ("pause", "isolate")
+                and fault.end - fault.start <= MAXIMUM_LAPSE_DURATION)
+
+    for call in calls:
+        if call.error in FAULT_ERRORS and call.end - call.start < MINIMUM_TIMEOUT:
+            if (node_faults := list_node_faults(call, faults)) and all(map(is_lapse, node_faults)):
+                yield f"F1 {call} failed although its node has only lapsed"
+
+
+def narrow_snapshot_reads(calls: list[Call]) -> list[Call]:
+    """A snapshot is one instant, so each of its reads follows the start of every write that any one shows."""
+    write_starts = {call.value: call.start for call in select_calls(calls, "write", "append")}
+    instants: dict[tuple[str, float], float] = {}
+    for call in calls:
+        if call.method == SNAPSHOT_READ:
+            starts = [write_starts.get(value, -math.inf) for value in call.values]
+            instants[call.node, call.end] = max(instants.get((call.node, call.end), call.start),
+                                                *(start for start in [call.start, *starts]
+                                                  if start < call.end))
+    return [dataclasses.replace(call, start=instants[call.node, call.end])
+            if call.method == SNAPSHOT_READ else call for call in calls]
+
+
+def check_snapshot_comparisons(calls: list[Call]) -> Iterator[str]:
+    for call in select_acknowledged(calls, "compare_snapshot"):
+        if not call.value:
+            yield f"F2 the contents of a snapshot have changed: {call}"
+
+
+def list_usage_bounds(changes: list[Call]) -> list[tuple[float, int, int]]:
+    """Returns the time, and a lower and an upper bound of the usage from then on, for each event."""
+    events = []
+    for call in changes:
+        sizes = sorted([call.first, call.size or 0])
+        final_sizes = ([call.size or 0] * 2 if call.is_acknowledged
+                       else [call.first] * 2 if call.error == "EDQUOT" else sizes)
+        events += [(call.start, call.file, sizes), (call.end, call.file, final_sizes)]
+    sizes_by_file, bounds = {}, [(-math.inf, 0, 0)]
+    for time, file, sizes in sorted(events):
+        sizes_by_file[file] = sizes
+        bounds.append((time, *map(sum, zip(*sizes_by_file.values()))))
+    return bounds
+
+
+def check_quota(calls: list[Call]) -> Iterator[str]:
+    """Each file has one writer. A change has the previous size in `first`, and the new one in `size`."""
+    changes = select_calls(calls, "grow", "shrink")
+    bounds = list_usage_bounds(changes)
+    times = [time for time, _, _ in bounds]
+
+    def get_usage_range(call: Call) -> tuple[int, int]:
+        selected = bounds[bisect.bisect(times, call.start) - 1:bisect.bisect(times, call.end)]
+        return min(bound[1] for bound in selected), max(bound[2] for bound in selected)
+
+    if (usage := max(lower for _, lower, _ in bounds)) > QUOTA_LIMIT:
+        yield f"F3 the usage has reached {usage} bytes, above the hard limit of {QUOTA_LIMIT}"
+    previous_changes: dict[str, Call] = {}
+    for call in changes:
+        if call.error == "EDQUOT" and get_usage_range(call)[1] <= QUOTA_LIMIT:
+            yield f"F4 {call} was refused with a usage of at most {get_usage_range(call)[1]} bytes"
+        if previous := previous_changes.get(call.file):
+            if call.first not in ([previous.size] if previous.is_acknowledged else [previous.first]
+                                  if previous.error == "EDQUOT" else [previous.first, previous.size]):
+                yield f"F4 {previous} does not explain the size before {call}"
+        previous_changes[call.file] = call
+    for call in select_acknowledged(calls, "usage"):
+        lower, upper = get_usage_range(call)
+        if call.size is not None and not lower <= call.size <= upper:
+            yield f"F5 the usage is between {lower} and {upper} bytes during {call}"
+
+
 def check_history(calls: list[Call], faults: list[Fault], enospc_kinds: Iterable[str] = ()) -> list[str]:
     """`calls` must be sorted by start time."""
     files = defaultdict(list)
-    for call in backdate_unleased_paths(calls, faults):
+    for call in backdate_unleased_paths(narrow_snapshot_reads(calls), faults):
         files[call.file].append(call)
     violations = [*check_entries(files["entries"]), *check_counter(files["counter"]), *check_claims(calls)]
     violations += check_program_uses(files["program"], faults)
+    violations += [*check_snapshot_comparisons(calls), *check_quota(calls)]
     for file, file_calls in files.items():
         violations += check_segment_file(file, file_calls) if select_calls(file_calls, "read") else []
         violations += check_log(file, file_calls) if file.startswith("log") else []

@@ -7,6 +7,7 @@ import functools
 import itertools
 import os
 import random
+import shutil
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -56,6 +57,7 @@ class Client:
         self._recorder = Recorder(output_directory / f"{index}.calls", node)
         self._record = self._recorder.record_call
         self._directory = directory
+        self._output_directory = output_directory
         self._schedule = schedule
         self._random = random.Random(f"{schedule.seed} {index}")
         self._last_id = (index + 1) * 10**7
@@ -73,6 +75,9 @@ class Client:
             (self._directory / name).mkdir(parents=True)
         for name in list_files() + list_resized_files(self._schedule.node_count):
             (self._directory / name).touch()
+
+    def remove_files(self) -> None:
+        shutil.rmtree(self._directory)
 
     def run_workload(self, workload: Callable[[Self], None]) -> None:
         while time.monotonic() < self._schedule.start + self._schedule.duration:

@@ -4,11 +4,13 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 from audit_disk_changes import DiskChanger
@@ -27,6 +29,10 @@ DEVICE_FAULTS = ["unreadable_sectors", "read_errors", "disk_latency"]
 BLOCK_SERVER_FAULTS = [*DISK_FAULTS, *DEVICE_FAULTS, "crash_loop"]
 # Healthy, slow, hung, and without any completion.
 DISK_LATENCIES_MS = [200, 1500, 12_000, 3_600_000]
+# These make the leader place fewer shards on a disk, which stays in use.
+SHORT_DISK_LATENCIES_MS = [10, 30, 80]
+# Exceeds the default `expulsion_timeout` of 30 s.
+EXPULSION_FAULT_DURATION = 40
 # The superblocks and the anchors precede it.
 FIRST_LOG_SECTOR = 4
 CRASH_INTERVAL = 2
@@ -38,6 +44,10 @@ CORRUPTION_INTERVAL = 1000
 ROLES = ["node", "manager", "block-server"]
 MIXES = {
     "nodes": (["node"], [*PROCESS_FAULTS, "isolate"]),
+    "lapses": (["node", "node", "node", "manager"], ["pause", "isolate"]),
+    "expulsions": (["node"], ["pause_until_expulsion", "isolate_until_expulsion", "expel"]),
+    "servers": (["manager", "block-server"], ["kill", "pause", "isolate", "kill_leader"]),
+    "slow-disks": (["block-server"], ["disk_latency", "short_disk_latency", "short_disk_latency", "slow"]),
     "processes": (ROLES, [*PROCESS_FAULTS, "kill", "pause", "kill_role"]),
     "network": (ROLES, NETWORK_FAULTS),
     "disks": (["block-server"], [*DISK_FAULTS, "kill", "pause"]),
@@ -50,6 +60,11 @@ MIXES = {
     "devices": (ROLES, [*DEVICE_FAULTS, "disk_latency", "crash_loop", "kill", "pause"]),
     "disk-changes": (ROLES, [*PROCESS_FAULTS, *NETWORK_FAULTS, *DISK_FAULTS, "crash_loop", "kill_leader"]),
 }
+
+
+def handles_termination(pid: int) -> bool:
+    masks = re.findall(r"Sig(?:Blk|Cgt):\s+(\w+)", Path(f"/proc/{pid}/status").read_text())
+    return any(int(mask, 16) >> (signal.SIGTERM - 1) & 1 for mask in masks)
 
 
 class FaultInjector:
@@ -66,7 +81,8 @@ class FaultInjector:
         self._faulty_names: set[str] = set()
         self._paused_supervisors: list[int] = []
         # These disks count as failed for the whole run, or in the mix "rotation" until their repair ends.
-        self._damaged_names = self._draw_damaged_names() if {"wipe", "crash_loop"} & {*self._kinds} else []
+        has_damage = {"wipe", "crash_loop", "disk_latency"} & {*self._kinds}
+        self._damaged_names = self._draw_damaged_names() if has_damage else []
         self._crashing_names: list[str] = []
         self._device_faults: dict[str, Any] = {}
         self._disk_descriptors: dict[str, int] = {}
@@ -270,10 +286,13 @@ class FaultInjector:
         self._cluster.restart(name)
         self._crashing_names.append(name)
 
-    def _inject_disk_latency(self, name: str) -> None:
-        latency_ms = self._random.choice(DISK_LATENCIES_MS)
+    def _inject_disk_latency(self, name: str, latencies_ms: list[int] = DISK_LATENCIES_MS) -> None:
+        latency_ms = self._random.choice(latencies_ms)
         self._add_fault(f"disk_latency {latency_ms} ms", [name])
         self._device_faults[name].latency_ms = latency_ms
+
+    def _inject_short_disk_latency(self, name: str) -> None:
+        self._inject_disk_latency(name, SHORT_DISK_LATENCIES_MS)
 
     def _inject_read_errors(self, name: str) -> None:
         self._add_fault("read_errors", [name])
@@ -292,6 +311,8 @@ class FaultInjector:
         self._device_faults[name].set_unreadable_sectors(sectors)
 
     def _inject_terminate(self, name: str) -> None:
+        # A process that has just been started would die of the signal.
+        harness.wait_until(lambda: handles_termination(self._cluster.pids[name]))
         self._add_fault("terminate", [name])
         self._cluster.terminate(name)
 
@@ -302,6 +323,21 @@ class FaultInjector:
     def _inject_isolate(self, name: str) -> None:
         self._add_fault("isolate", [name])
         self._cluster.isolate(name)
+
+    def _inject_pause_until_expulsion(self, name: str) -> None:
+        self._inject_pause(name)
+        time.sleep(EXPULSION_FAULT_DURATION)
+        self.end_faults()
+
+    def _inject_isolate_until_expulsion(self, name: str) -> None:
+        self._inject_isolate(name)
+        time.sleep(EXPULSION_FAULT_DURATION)
+        self.end_faults()
+
+    def _inject_expel(self, name: str) -> None:
+        self._add_fault("expel", [name])
+        subprocess.run(self._cluster.make_administration_command("node expel", name), capture_output=True,
+                       timeout=REFUSAL_TIMEOUT)
 
     def _inject_partition(self, name: str) -> None:
         """Drops one direction of the links from `name` to some processes of one role."""

@@ -20,6 +20,12 @@ SEVERAL_CALLS = "several"
 SPLIT_RING_READ = "split_io_uring"
 # The method of an append under a lock that all writers of the file take.
 LOCKED_APPEND = "locked"
+# The method of a read in a snapshot. Its record has the interval of the snapshot's creation.
+SNAPSHOT_READ = "snapshot"
+# The method of a pread that uses the page cache, because of `allow_read_only_mappings`.
+CACHED_READ = "cached_pread"
+# The hard limit of the project "quota", in bytes.
+QUOTA_LIMIT = 24 << 20
 # The error of a split write that returned a short count. Such a write must have taken effect as a whole.
 SHORT_COUNT = "short count"
 
@@ -88,7 +94,7 @@ class Recorder:
     @contextmanager
     def record_call(self, kind: str, file: str, **fields: Any) -> Iterator[Call]:
         call = Call(self._node, kind, file, time.monotonic(), is_read_only=self.is_read_only, **fields)
-        print(json.dumps(vars(call)), file=self._output)
+        self.add_call(call)
         try:
             yield call
         except ShortCountError:
@@ -99,14 +105,18 @@ class Recorder:
             raise
         finally:
             call.end = time.monotonic()
-            print(json.dumps(vars(call)), file=self._output)
+            self.add_call(call)
+
+    def add_call(self, call: Call) -> None:
+        print(json.dumps(vars(call)), file=self._output)
 
 
 def load_calls(directory: Path) -> list[Call]:
     calls: list[Call] = []
     for path in sorted(directory.glob("*.calls")):
         entries = map(json.loads, path.read_text().splitlines())
-        calls.extend(Call(**entry) for entry in {entry["start"]: entry for entry in entries}.values())
+        last_entries = {(entry["start"], entry["file"]): entry for entry in entries}
+        calls.extend(Call(**entry) for entry in last_entries.values())
     return sorted(calls, key=lambda call: call.start)
 
 

@@ -11,7 +11,7 @@ from audit_client import OVERWRITTEN_FILES, Client, list_resized_files
 from audit_content import draw_size, get_boundaries
 from audit_history import CORRUPT_VALUE, INITIAL_VALUE
 from audit_system import system_calls
-from audit_transfers import MAPPING_SIZE, WRITE_FUNCTIONS, PrivateMapping
+from audit_transfers import MAPPING_SIZE, WRITE_FUNCTIONS, Mapping
 
 READ_METHODS = ["sendfile", "splice", "copy_file_range", "libaio", "io_uring"]
 MAXIMUM_RESIZED_SIZE = 200_000
@@ -199,7 +199,7 @@ class KernelClient(Client):
             return
         if method == "mapping":
             with self._record("map", file):
-                mapping = PrivateMapping(descriptor)
+                mapping = Mapping(descriptor)
             with mapping:
                 for _ in self._repeat_observation(duration):
                     self._read_mapping(file, mapping)
@@ -208,7 +208,7 @@ class KernelClient(Client):
                 self._read_state(file, method)
         self._read_size(file)
 
-    def _read_mapping(self, file: str, mapping: PrivateMapping) -> None:
+    def _read_mapping(self, file: str, mapping: Mapping, read_method: str = "pread") -> None:
         try:
             with self._record("get", file, method="mapping") as call:
                 try:
@@ -218,7 +218,7 @@ class KernelClient(Client):
                 call.value, call.verified_size = compute_state_id(data), len(data)
         except OSError:
             # This fails too if the cause is a fault of the node.
-            self._read_state(file)
+            self._read_state(file, read_method)
 
     def _read_state(self, file: str, method: str = "pread") -> bytes:
         descriptor, read = self._open_file(file), self._get_read_function(method)
@@ -227,11 +227,11 @@ class KernelClient(Client):
             call.value, call.verified_size = compute_state_id(data), len(data)
         return data
 
-    def _repeat_observation(self, duration: float) -> Iterator[None]:
+    def _repeat_observation(self, duration: float, interval: float = OBSERVATION_INTERVAL) -> Iterator[None]:
         deadline = min(time.monotonic() + duration, self._schedule.start + self._schedule.duration)
         while time.monotonic() < deadline:
             yield
-            time.sleep(self._random.uniform(0, OBSERVATION_INTERVAL))
+            time.sleep(self._random.uniform(0, interval))
 
     def _find_moved_directory(self, index: int) -> str | None:
         """Returns None if a rename has raced the search."""

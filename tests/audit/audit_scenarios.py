@@ -4,10 +4,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from audit_cache_client import CacheClient
 from audit_client import Client
 from audit_kernel_client import KernelClient
 from audit_metadata_client import MetadataClient
+from audit_quota_client import QuotaClient
 from audit_ring_client import RING_REQUEST_SIZE, RingClient
+from audit_snapshot_client import SnapshotClient
 from audit_transfers import MINIMUM_REQUEST_SIZE
 
 
@@ -29,6 +32,8 @@ class Scenario:
 LONG_LIVED_DATA_WORKLOADS = [Client.replace_archive, Client.overwrite_fragments, Client.overwrite_segments]
 # Reads reach the block servers, with the layouts and block maps that the node has cached.
 SMALL_DATA_CACHE: dict[str, int | str] = {"data_cache_size": "4MiB"}
+# The product's default, which the harness replaces by 0.
+LAPSES: dict[str, int | str] = {"expulsion_timeout": "30s"}
 DEFAULT_WORKLOADS = [Client.overwrite_segments, Client.overwrite_segments, Client.write_checkpoint,
                      Client.append_record, Client.truncate_file, Client.publish_file, Client.change_entries,
                      Client.increment_counter, Client.remove_open_directory]
@@ -40,12 +45,23 @@ KERNEL_DATA_WORKLOADS = [KernelClient.overwrite_asynchronously, Client.append_re
 KERNEL_NAME_WORKLOADS = [KernelClient.claim_task, KernelClient.move_directory,
                          KernelClient.observe_working_directory, KernelClient.change_permission,
                          KernelClient.probe_permission, KernelClient.probe_permission]
+POLLING_WORKLOADS = [CacheClient.change_polled_path, CacheClient.change_permission_rarely,
+                     CacheClient.poll_path, CacheClient.poll_path, KernelClient.probe_permission]
 
 SCENARIOS = {
     "default": Scenario(DEFAULT_WORKLOADS),
-    "lapses": Scenario(DEFAULT_WORKLOADS, settings={"expulsion_timeout": "30s"}),
-    "lapses-kernel-data": Scenario(KERNEL_DATA_WORKLOADS, settings={"expulsion_timeout": "30s"}),
-    "lapses-kernel-names": Scenario(KERNEL_NAME_WORKLOADS, settings={"expulsion_timeout": "30s"}),
+    "lapses": Scenario(DEFAULT_WORKLOADS, settings=LAPSES),
+    "lapses-kernel-data": Scenario(KERNEL_DATA_WORKLOADS, settings=LAPSES),
+    "lapses-kernel-names": Scenario(KERNEL_NAME_WORKLOADS, settings=LAPSES),
+    "ranks": Scenario([*[Client.stream_checkpoint] * 16, *[Client.append_record] * 8], node_count=3,
+                      disk_size="512MiB", settings=LAPSES),
+    "snapshots": Scenario([*DEFAULT_WORKLOADS[1:4], SnapshotClient.rotate_snapshots], disk_size="512MiB",
+                          settings=LAPSES, client_type=SnapshotClient),
+    "quotas": Scenario([QuotaClient.change_usage] * 3, settings=LAPSES, client_type=QuotaClient),
+    "shared-mappings": Scenario([CacheClient.resize_closed_file, *[CacheClient.observe_shared_mapping] * 3],
+                                settings=LAPSES | {"allow_read_only_mappings": True},
+                                client_type=CacheClient),
+    "polled-paths": Scenario(POLLING_WORKLOADS, settings=LAPSES, client_type=CacheClient),
     "no-io-uring": Scenario(DEFAULT_WORKLOADS, disks_have_io_uring=False),
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
     "marker-default": Scenario(DEFAULT_WORKLOADS, settings={"use_size_marker": True}),

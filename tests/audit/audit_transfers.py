@@ -8,7 +8,7 @@ import mmap
 import os
 from collections.abc import Callable
 
-from audit_history import ShortCountError
+from audit_history import CACHED_READ, ShortCountError
 from audit_system import system_calls
 
 PIPE_SIZE = 64 << 10
@@ -91,12 +91,12 @@ def read_with_copy(record_call: Callable[[], contextlib.AbstractContextManager[o
         return os.pread(output, size, 0)
 
 
-class PrivateMapping(contextlib.AbstractContextManager["PrivateMapping"]):
+class Mapping(contextlib.AbstractContextManager["Mapping"]):
     """Unlike mmap.mmap, it calls no fstat, and extends beyond the end of the file."""
 
-    def __init__(self, descriptor: int) -> None:
-        self._address = LIBC.mmap(None, ctypes.c_size_t(MAPPING_SIZE), mmap.PROT_READ, mmap.MAP_PRIVATE,
-                                  descriptor, ctypes.c_long(0))
+    def __init__(self, descriptor: int, flags: int = mmap.MAP_PRIVATE) -> None:
+        self._address = LIBC.mmap(None, ctypes.c_size_t(MAPPING_SIZE), mmap.PROT_READ, flags, descriptor,
+                                  ctypes.c_long(0))
         if self._address == ctypes.c_void_p(-1).value:
             get_count(-ctypes.get_errno())
         self._reader, self._writer = os.pipe()
@@ -124,7 +124,7 @@ class PrivateMapping(contextlib.AbstractContextManager["PrivateMapping"]):
 ASYNCHRONOUS_CALLS = {"libaio": system_calls.submit_libaio, "io_uring": system_calls.submit_io_uring}
 READ_FUNCTIONS: dict[str, Callable[[int, int, int], bytes]] = {
     "pread": functools.partial(read_directly, os.pread), "sendfile": read_with_sendfile,
-    "splice": read_with_splice,
+    "splice": read_with_splice, CACHED_READ: os.pread,
     **{name: functools.partial(read_directly, functools.partial(read_asynchronously, submit))
        for name, submit in ASYNCHRONOUS_CALLS.items()}}
 WRITE_FUNCTIONS: dict[str, Callable[[int, bytes, int], int]] = {

@@ -8,7 +8,6 @@ import itertools
 import multiprocessing
 import os
 import re
-import shutil
 import subprocess
 import sys
 import time
@@ -21,13 +20,13 @@ from statistics import median
 from typing import Any
 
 import audit_counters
-from audit_checker import STALL_LIMIT, check_history, list_node_faults
+from audit_checker import STALL_LIMIT, check_history, check_lapses, list_node_faults
 from audit_client import Schedule
 from audit_faults import FAULT_TOLERANCE, MIXES, FaultInjector
 from audit_history import Call, Fault, load_calls, load_faults, save_faults
 from audit_kernel_client import KernelClient
 from audit_scenarios import SCENARIOS
-from audit_system import namespace_cluster, old_kernel
+from audit_system import harness, namespace_cluster, old_kernel
 
 PRINTED_VIOLATION_COUNT = 5
 # A stripe of 4 + 2 shards needs this many.
@@ -148,7 +147,10 @@ def record_history(cluster: Any, injector: FaultInjector, arguments: argparse.Na
     directory = cluster.mounts[0] / "audit"
     schedule = Schedule(arguments.seed, 0, arguments.duration, len(cluster.mounts),
                         scenario.single_request_size)
-    scenario.client_type(0, "node-0", directory, arguments.output_directory, schedule).create_files()
+    if arguments.buffered:
+        harness.run_gyrefs("policy", "set", cluster.mounts[0], "write_mode=buffered")
+    setup_client = scenario.client_type(0, "node-0", directory, arguments.output_directory, schedule)
+    setup_client.create_files()
     schedule.start = time.monotonic()
     try:
         clients = start_clients(cluster, arguments, schedule, 0,
@@ -166,7 +168,7 @@ def record_history(cluster: Any, injector: FaultInjector, arguments: argparse.Na
     injector.wait_for_repair()
     violations = list(check_fsck_and_scrub(cluster, injector.faults))
     injector.end_faults()
-    shutil.rmtree(directory)
+    setup_client.remove_files()
     deadline = time.monotonic() + STALL_LIMIT
     while (used_size := get_used_size(cluster.mounts[0])) > LEAK_LIMIT and time.monotonic() < deadline:
         time.sleep(0.5)
@@ -232,6 +234,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--block-servers", type=int, default=MINIMUM_BLOCK_SERVER_COUNT,
                         help="the initial number of block servers, each of which is a failure group")
     parser.add_argument("--disk-size", help="replaces the disk size of the scenario, for example 128MiB")
+    parser.add_argument("--buffered", action="store_true",
+                        help="use buffered files; needs a mix in which no node fails, such as servers")
     parser.add_argument("--lose-data", action="store_true",
                         help="finally exceed the fault tolerance, and check the loss report and its repair")
     parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run")
@@ -247,7 +251,10 @@ def main() -> int:
     arguments = parse_arguments()
     violations = [] if arguments.check_only else run_cluster(arguments)
     calls, faults = load_calls(arguments.output_directory), load_faults(arguments.output_directory)
-    violations += check_history(calls, faults, SCENARIOS[arguments.scenario].enospc_kinds)
+    scenario = SCENARIOS[arguments.scenario]
+    violations += check_history(calls, faults, scenario.enospc_kinds)
+    if "expulsion_timeout" in scenario.settings:
+        violations += check_lapses(calls, faults)
     (arguments.output_directory / "violations.txt").write_text("".join(f"{text}\n" for text in violations))
     print_summary(calls, faults)
     for promise, group in itertools.groupby(sorted(violations), key=lambda text: text.split()[0]):
