@@ -10,9 +10,9 @@ import pytest
 AUDIT_DIRECTORY = Path(__file__).parents[2] / "audit"
 sys.path.append(str(AUDIT_DIRECTORY))
 
-from audit_checker import SIZE_MARKER, check_history  # noqa: E402
+from audit_checker import SIZE_MARKER, check_history, check_lapses  # noqa: E402
 from audit_content import decode_archive, decode_log, decode_record, make_archive, make_record  # noqa: E402
-from audit_history import CORRUPT_VALUE, SHORT_COUNT, Call, Fault  # noqa: E402
+from audit_history import CORRUPT_VALUE, QUOTA_LIMIT, SHORT_COUNT, Call, Fault  # noqa: E402
 
 FAULTS = [Fault("kill b", 20, 25, ["b"]), Fault("pause b", 60, 65, ["b"], is_pause=True)]
 VALID_HISTORY = {
@@ -75,6 +75,12 @@ VALID_HISTORY = {
     "execution_hold": Call("a", "hold", "program", 2, 3, method="execute"),
     "refused_write_open": Call("b", "use", "program", 2, 3, method="write"),
     "write_hold": Call("b", "hold", "program", 5, 6, method="write"),
+    "snapshot_read": Call("a", "read", "small", 0, 30, values=[2, 2, 0], size=20, method="snapshot"),
+    "snapshot_comparison": Call("b", "compare_snapshot", "snapshot", 31, 32, value=True),
+    "first_growth": Call("a", "grow", "quota/a", 1, 2, size=QUOTA_LIMIT - 10),
+    "refused_growth": Call("b", "grow", "quota/b", 3, 4, "EDQUOT", size=11),
+    "second_growth": Call("b", "grow", "quota/b", 5, 6, size=10),
+    "usage": Call("a", "usage", "quota", 7, 8, size=QUOTA_LIMIT),
     "final_pass_a": Call("a", "final_pass", "", 100, 100),
     "final_pass_b": Call("b", "final_pass", "", 100, 100),
 }
@@ -155,11 +161,31 @@ def test_checker_accepts_valid_history():
     ("read_during_expulsion", {"is_read_only": True}, "C1"),
     ("write_hold", {"start": 2}, "D3"),
     ("refused_write_open", {"start": 7, "end": 8}, "D3"),
+    ("snapshot_comparison", {"value": False}, "F2"),
+    ("second_growth", {"size": 11}, "F3"),
+    ("refused_growth", {"size": 10}, "F4"),
+    ("second_growth", {"first": 5}, "F4"),
+    ("usage", {"size": QUOTA_LIMIT - 10}, "F5"),
 ])
 def test_checker_rejects_doctored_history(name, changes, expected_promise):
     history = copy.deepcopy(VALID_HISTORY)
     vars(history[name]).update(changes)
     assert expected_promise in list_violated_promises(history)
+
+
+def test_checker_rejects_snapshot_whose_files_have_no_common_instant():
+    history = copy.deepcopy(VALID_HISTORY)
+    history["snapshot_tail"] = Call("a", "tail", "log", 0, 30, values=[1], size=16, method="snapshot")
+    assert list_violated_promises(history) == set()
+    vars(history["snapshot_read"]).update(values=[2, 2, 4], size=30)
+    assert list_violated_promises(history) == {"P3"}
+
+
+@pytest.mark.parametrize("fault_end, expected_violation_count", [(65, 1), (100, 0)])
+def test_checker_rejects_error_during_a_lapse(fault_end, expected_violation_count):
+    faults = [Fault("pause b", 60, fault_end, ["b"])]
+    violations = check_lapses([VALID_HISTORY["read_during_expulsion"]], faults)
+    assert len(list(violations)) == expected_violation_count
 
 
 def test_decoder_rejects_foreign_misplaced_and_torn_data():
