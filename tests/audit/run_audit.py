@@ -189,7 +189,8 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
     try:
         cluster.up(nodes=scenario.node_count, block_servers=arguments.block_servers,
                    disk_size=arguments.disk_size or scenario.disk_size, fault_tolerance=FAULT_TOLERANCE,
-                   metrics_port=audit_counters.METRICS_PORT, **scenario.settings)
+                   metrics_port=audit_counters.METRICS_PORT,
+                   **scenario.settings | dict.fromkeys(arguments.enable, True))
         injector = FaultInjector(cluster, arguments.mix, arguments.seed, arguments.time_scale)
         with (collect_counters(cluster, arguments.output_directory / "counters.json"),
               injector.attach_devices()):
@@ -236,6 +237,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--disk-size", help="replaces the disk size of the scenario, for example 128MiB")
     parser.add_argument("--buffered", action="store_true",
                         help="use buffered files; needs a mix in which no node fails, such as servers")
+    parser.add_argument("--enable", action="append", default=[], metavar="KEY",
+                        help="set this Boolean key of the configuration file to true")
     parser.add_argument("--lose-data", action="store_true",
                         help="finally exceed the fault tolerance, and check the loss report and its repair")
     parser.add_argument("--check-only", action="store_true", help="check the history of an earlier run")
