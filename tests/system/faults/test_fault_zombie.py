@@ -50,8 +50,10 @@ def test_zombie(make_cluster, settings, pause_seconds, write_size):
             client.submit(os.pwrite, descriptor, repeat_marker(OLD_MARKER), 0).result()
             assert client.submit(os.pread, descriptor, MIB, 0).result() == repeat_marker(OLD_MARKER)
 
-            # The write stays in the node's TCP send queues until after the fence.
-            cluster.partition(["node-0"], cluster.get_names("block-server"), is_one_way=True)
+            # The write stays in the node's TCP send queues until after the fence. Small requests must pass:
+            # a node that has released its idle metadata credit sends no data before it has new credit.
+            for name in cluster.get_names("block-server"):
+                cluster.drop_large_packets("node-0", name)
             write = client.submit(os.pwrite, descriptor, repeat_marker(ZOMBIE_MARKER, write_size), 0)
             wait_until(lambda: cluster.get_unacknowledged_size("node-0") >= min(write_size, 16384))
             cluster.pause("node-0")
