@@ -59,7 +59,7 @@ class DiskFormatter {
   DiskFormatter(const Config& config, bool overwrite)
       : config_(config), overwrite_(overwrite), context_(config, "format") {}
 
-  // Keeps an existing disk open, and therefore locked, unless its file must be created again.
+  // Keeps an existing disk open, and therefore locked, unless its file must be created or extended.
   Status check_disk(DiskId disk_id) {
     const BlockServerConfig& server = config_.block_servers[disk_id];
     const std::filesystem::path path = server.disk_path;
@@ -79,7 +79,7 @@ class DiskFormatter {
       return make_error(EEXIST,
                         fmt::format("{} exists and is smaller than disk_size, {}{}", server.disk_path,
                                     format_size(server.disk_size),
-                                    std::filesystem::is_regular_file(path) ? "; --force replaces it" : ""));
+                                    std::filesystem::is_regular_file(path) ? "; --force overwrites it" : ""));
     }
     DryRunDisk dry_run_disk(*disk);
     RETURN_IF_ERROR(run_format(dry_run_disk, disk_id));
@@ -106,24 +106,30 @@ class DiskFormatter {
                                   config_.cluster_name, server.name));
   }
 
-  Status create_missing_file(DiskId disk_id) {
+  Status allocate_file(DiskId disk_id) {
     if (disks_.contains(disk_id)) return {};
     const BlockServerConfig& server = config_.block_servers[disk_id];
     const std::filesystem::path path = std::filesystem::weakly_canonical(server.disk_path);
     // A symbolic link to a directory that this command has created did not resolve in check_disk.
     RETURN_IF_ERROR(check_path_is_unique(server.disk_path, created_paths_));
     RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
-    if (std::filesystem::is_regular_file(path)) std::filesystem::remove(path);
-    RETURN_IF_ERROR(create_disk_file(path, server.disk_size));
-    created_paths_.push_back(path);
+    if (std::filesystem::is_regular_file(path) && !std::filesystem::is_empty(path)) {
+      original_sizes_.try_emplace(path, std::filesystem::file_size(path));
+      RETURN_IF_ERROR(extend_disk_file(path, server.disk_size));
+    } else {
+      if (std::filesystem::is_regular_file(path)) std::filesystem::remove(path);
+      RETURN_IF_ERROR(create_disk_file(path, server.disk_size));
+      created_paths_.push_back(path);
+    }
     ASSIGN_OR_RETURN(disks_[disk_id], open_disk(context_.get_runtime(), path, config_.use_direct_io));
     return {};
   }
 
   Status write_format(DiskId disk_id) { return run_format(*disks_.at(disk_id), disk_id); }
 
-  void remove_created_files() const {
+  void undo_file_changes() const {
     std::error_code ignored_error;
+    for (const auto& [path, size] : original_sizes_) std::filesystem::resize_file(path, size, ignored_error);
     for (const std::filesystem::path& path : created_paths_) std::filesystem::remove(path, ignored_error);
   }
 
@@ -145,20 +151,22 @@ class DiskFormatter {
   std::map<DiskId, std::unique_ptr<Disk>> disks_;
   std::vector<std::filesystem::path> checked_paths_;
   std::vector<std::filesystem::path> created_paths_;
+  // Of the files that allocate_file has extended.
+  std::map<std::filesystem::path, uint64_t> original_sizes_;
 };
 
 }  // namespace
 
 Status format_disks(const Config& config, std::optional<DiskId> only_disk_id, bool overwrite) {
   DiskFormatter formatter(config, overwrite);
-  absl::Cleanup remove_created_files = [&] { formatter.remove_created_files(); };
+  absl::Cleanup undo_file_changes = [&] { formatter.undo_file_changes(); };
   for (const auto step : {&DiskFormatter::check_disk, &DiskFormatter::check_cluster_is_new,
-                          &DiskFormatter::create_missing_file, &DiskFormatter::write_format}) {
+                          &DiskFormatter::allocate_file, &DiskFormatter::write_format}) {
     for (DiskId disk_id = 0; disk_id < config.block_servers.size(); ++disk_id) {
       if (only_disk_id.value_or(disk_id) == disk_id) RETURN_IF_ERROR((formatter.*step)(disk_id));
     }
   }
-  std::move(remove_created_files).Cancel();
+  std::move(undo_file_changes).Cancel();
   return {};
 }
 

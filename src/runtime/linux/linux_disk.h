@@ -14,6 +14,8 @@ Status create_directories_durably(const std::string& path);
 // Creates a zeroed file with `size` bytes preallocated, durably. Fails with EEXIST if `path` exists.
 // `size` is a positive multiple of kSectorSize.
 Status create_disk_file(const std::string& path, uint64_t size);
+// Preallocates the first `size` bytes of an existing file, durably. Its contents stay.
+Status extend_disk_file(const std::string& path, uint64_t size);
 
 // Opens a disk file or block device, and locks it until the Disk is destroyed. Fails with EBUSY if it is
 // already open. Every error message names `path`.

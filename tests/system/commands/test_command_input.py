@@ -6,12 +6,16 @@ import re
 import subprocess
 import zlib
 
-import command_input_support
 import pytest
 from disk_management_support import edit_config
-from harness import get_error_message, make_command, run_gyrefs
+from harness import MIB, get_error_message, make_command, run_gyrefs
 
-cluster = command_input_support.cluster
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB")
+    cluster.down()
+    return cluster
 
 
 def test_format_refuses_one_file_as_the_disk_of_several_hosts(cluster):
@@ -39,6 +43,29 @@ def test_refused_format_preserves_a_shared_disk_file_below_disk_size(cluster, cr
     assert disk_path.exists(), f"the refused format deleted {disk_path}"
     actual_checksum = zlib.crc32(disk_path.read_bytes())
     assert actual_checksum == expected_checksum
+
+
+def test_failed_format_preserves_a_disk_file_below_disk_size(cluster):
+    cluster.expects_clean_fsck = False
+    disk_path = cluster.get_disk_path("block-server-0")
+    expected_checksum = zlib.crc32(disk_path.read_bytes())
+    edit_config(cluster, 'disk_size = "64MiB"', 'disk_size = "128MiB"')
+    # The parent of this path is a regular file.
+    edit_config(cluster, "block-server-2.img", "block-server-2.img/disk")
+    assert "cannot create" in get_error_message("format", cluster.config_path, "--force")
+    actual_checksum = zlib.crc32(disk_path.read_bytes())
+    assert actual_checksum == expected_checksum
+
+
+def test_forced_format_extends_and_empties_disk_files_below_disk_size(cluster):
+    cluster.up()
+    (cluster.mounts[0] / "file").write_bytes(bytes(MIB))
+    cluster.down()
+    edit_config(cluster, 'disk_size = "64MiB"', 'disk_size = "128MiB"')
+    run_gyrefs("format", cluster.config_path, "--force")
+    assert {path.stat().st_size for path in cluster.directory.glob("disk/*")} == {128 * MIB}
+    cluster.up()
+    assert os.listdir(cluster.mounts[0]) == []
 
 
 def test_configuration_in_a_pipe_is_refused_with_its_cause(cluster):

@@ -10,6 +10,7 @@
 #include "fsck/fsck.h"
 #include "manager/disk_operations.h"
 #include "runtime/combinators.h"
+#include "simulator/disabled_guard.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -771,6 +772,42 @@ TEST_F(DiskAdmissionTest, DisksThatWereRebuiltElsewhereAreAdmittedTogether) {
   EXPECT_FALSE(is_blank(0) || is_blank(4));
   expect_no_loss();
 }
+
+// The parameter is true if the original disks return together, which needs the repair.
+class UnfinishedRebuildTest : public DiskAdmissionTest, public testing::WithParamInterface<bool> {};
+
+// The leader admits each blank disk once the metadata of the previous one has caught up.
+TEST_P(UnfinishedRebuildTest, OriginalDisksRestoreTheRowsThatSuccessiveReplacementsHaveLost) {
+  constexpr std::array<DiskId, 4> kReplacedDisks{0, 1, 2, 3};
+  {
+    const DisabledGuard rebuild("background_repair");
+    start_cluster(1, 6);
+    write_closed_files();
+    nodes_.back().shut_down();
+    for (const DiskId disk : kReplacedDisks) {
+      servers_[disk]->crash();
+      snapshots_[disk] = disks_[disk]->take_snapshot();
+      replace_with_blank_disk(disk);
+      simulator_.run_for(30s);
+      ASSERT_FALSE(is_blank(disk));
+    }
+  }
+  restart_cluster({});
+  simulator_.run_for(2min);
+  ASSERT_GT(count_lost_files(), 0);
+  nodes_.back().shut_down();
+
+  for (const DiskId disk : kReplacedDisks) {
+    servers_[disk]->crash();
+    disks_[disk]->restore_snapshot(snapshots_[disk]);
+    servers_[disk]->restart();
+    if (!GetParam()) simulator_.run_for(30s);
+  }
+  simulator_.run_for(30s);
+  EXPECT_EQ(GetParam() ? count_lost_files_after_repair() : count_lost_files(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Returns, UnfinishedRebuildTest, testing::Bool());
 
 TEST_F(DiskAdmissionTest, ReplacementWithoutFaultToleranceNeedsTheRepair) {
   start_cluster(0, 2);
