@@ -7,12 +7,12 @@ import random
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
+from buffered_files_support import BLOCK_SIZE, write_until_buffered
 from fault_support import SHORT_LEASE, Recording, get_nodes_with_errors
 from harness import KIB, MIB, get_error_message, open_descriptor, run_gyrefs, wait_until
 from system_calls import expect_error
 from users import User, impersonate
 
-BLOCK_SIZE = 8 * KIB
 ATTRIBUTE = "system.gyrefs.write_mode"
 
 
@@ -34,19 +34,6 @@ def client():
 
 def get_policy(path):
     return json.loads(run_gyrefs("policy", "get", path, "--json").stdout)
-
-
-def write_until_buffered(mount, descriptor):
-    """Writes blocks from the file position on until one is buffered, and returns their number."""
-    def count_buffered_writes():
-        return json.loads(os.getxattr(mount, "system.gyrefs.statistics")).get("buffered_write_count", 0)
-
-    old_count = count_buffered_writes()
-    for block_count in range(1, 1000):
-        os.write(descriptor, b"b" * BLOCK_SIZE)
-        if count_buffered_writes() > old_count:
-            return block_count
-    raise AssertionError("none of 999 consecutive writes was buffered")
 
 
 def test_new_files_inherit_the_policy(cluster):

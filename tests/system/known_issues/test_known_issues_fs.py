@@ -1,12 +1,16 @@
-"""Known issues of sizes and removed inodes. Each test asserts the result of a local disk."""
+"""Known issues of removed inodes, mappings and mount points. Each test asserts the result of a local disk."""
 
 import contextlib
+import errno
 import os
+import sqlite3
 import stat
+import subprocess
 
 import pytest
 from harness import open_descriptor, wait_until
 from known_issue_fs_support import get_error_number
+from known_issue_support import mark_known_issue
 
 
 @pytest.mark.xfail(reason="the kernel reports neither the open of a FIFO nor an O_PATH descriptor",
@@ -24,3 +28,33 @@ def test_removed_inode_can_be_changed_through_its_descriptor(make_cluster, file_
         with contextlib.suppress(AssertionError):
             wait_until(lambda: get_error_number(os.listxattr, f"/proc/self/fd/{descriptor}") != 0, timeout=5)
         assert get_error_number(os.chmod, f"/proc/self/fd/{descriptor}", 0o600) == 0
+
+
+def execute_sql(path, statement):
+    """Returns the rows, or the message of an error."""
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        try:
+            return connection.execute(statement).fetchall()
+        except sqlite3.OperationalError as error:
+            return str(error)
+
+
+@mark_known_issue("the index of a write-ahead log needs a writable shared mapping", strict=True)
+def test_database_is_readable_after_a_request_for_wal_mode(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
+    path = cluster.mounts[0] / "runs.db"
+    execute_sql(path, "CREATE TABLE runs AS SELECT 1")
+    execute_sql(path, "PRAGMA journal_mode=WAL")
+    assert execute_sql(path, "SELECT * FROM runs") == [(1,)]
+
+
+@mark_known_issue("the daemon keeps the immutable flag while the mount is in use", strict=True)
+def test_mount_point_can_be_removed_beside_a_copy_in_another_mount_namespace(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
+    # The copies of other tests' mounts would keep those in use.
+    script = 'findmnt -rno TARGET -t fuse.gyrefs | grep -vxF "$0" | xargs -r umount -lc; echo; exec cat'
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script, cluster.mounts[0]],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as container:
+        container.stdout.readline()
+        cluster.unmount(0)
+        assert get_error_number(os.rmdir, cluster.mounts[0]) != errno.EPERM

@@ -1,15 +1,18 @@
 """Open bugs of locks and of write-only files. Each test asserts the result of a local disk."""
 
 import fcntl
+import json
 import os
 import resource
 import struct
 import time
 
 import pytest
-from harness import MIB, open_descriptor, wait_until
+from fault_support import SHORT_LEASE
+from harness import MIB, open_descriptor, run_gyrefs, wait_until
 from known_issue_support import is_successful, mark_known_issue
 from lock_owners_support import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
+from lost_locks_support import LOCK_STATEMENTS, OPEN_STATEMENT, Interpreter, drop_locks_of_first_node
 from system_calls import get_cached_size
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -84,3 +87,36 @@ def test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_w
             fcntl.lockf(contender, fcntl.LOCK_UN, 1)
             process.run_statements("first_waiter.join()")
             wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)
+
+
+@mark_known_issue("/proc does not show which open file description has a flock lock", strict=True)
+def test_timeout_of_a_lost_flock_lock_terminates_no_reader_of_the_file(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lost_lock_timeout="2s")
+    with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as reader:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        reader.run_statements("os.open(f'{root}/lock', os.O_RDONLY)")
+        drop_locks_of_first_node(cluster, "expulsion")
+        holder.process.wait(60)
+        # The mount serves again once every signalled process has exited.
+        wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
+    assert reader.process.returncode == 0
+
+
+@mark_known_issue("a new lock server does not know the locks of a lapsed node", strict=True)
+def test_lock_after_the_restart_of_a_manager_waits_for_no_unrelated_lapse(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration=SHORT_LEASE,
+                           expulsion_timeout=None)
+
+    def is_node_lapsed():
+        members = json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)["members"]
+        return any((member["name"], member["state"]) == ("node-0", "lapsed") for member in members)
+
+    cluster.pause("node-0")
+    try:
+        wait_until(is_node_lapsed)
+        cluster.restart("manager-0")
+        with open_descriptor(cluster.mounts[1] / "file") as descriptor:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        assert is_node_lapsed()
+    finally:
+        cluster.resume("node-0")

@@ -1,17 +1,17 @@
 #!/usr/bin/python3
-"""Makes a disk image for test_disk_format.py with $GYREFS_BINARY. Usage, as root: make_format_image.py OUTPUT
+"""Makes a disk image for test_disk_format.py with $GYREFS_BINARY. Needs root.
 
 The archive holds the configuration and the disks of a cluster that was killed with SIGKILL, and
 expected.json, which describes a local directory that has received the same operations.
 """
 
+import argparse
 import contextlib
 import hashlib
 import json
 import os
 import stat
 import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
@@ -102,7 +102,7 @@ def make_logged_changes(first_root, second_root, descriptors):
     os.pwrite(open_file(first_root / "extent"), make_contents("dirty-inline", 300), 12_345)
 
 
-def write_disks(cluster):
+def write_disks(cluster, options):
     # The default stripe of 4 + 2 shards, because the coefficients of the code are part of the format.
     cluster.up(expulsion_timeout=None,
                nodes=2, block_servers=6, managers=1, disk_size="64MiB", page_size="4KiB",
@@ -111,6 +111,10 @@ def write_disks(cluster):
     # The clean shutdown checkpoints these files into pages.
     cluster.down()
     cluster.up()
+    if options.clean_stop:
+        with contextlib.ExitStack() as descriptors:
+            make_logged_changes(*cluster.mounts, descriptors)
+        return
     # The descriptors fail to close, because their nodes are dead.
     with contextlib.suppress(OSError), contextlib.ExitStack() as descriptors:
         make_logged_changes(*cluster.mounts, descriptors)
@@ -118,7 +122,7 @@ def write_disks(cluster):
     assert cluster.pids == {}, "an operation failed before the processes were killed"
 
 
-def make_image(output_path, directory):
+def make_image(options, directory):
     reference_root = directory / "reference"
     reference_root.mkdir()
     create_checkpointed_files(reference_root)
@@ -127,16 +131,24 @@ def make_image(output_path, directory):
 
     cluster = Cluster(directory / "cluster")
     try:
-        write_disks(cluster)
+        write_disks(cluster, options)
     finally:
         cluster.down()
     (cluster.directory / "expected.json").write_text(json.dumps(describe_tree(reference_root), indent=1))
-    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file", output_path,
+    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file", options.output_path,
                     "--directory", cluster.directory, "cluster.toml", "expected.json", "disk"], check=True)
 
 
-if __name__ == "__main__":
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_path", type=Path)
+    parser.add_argument("--clean-stop", action="store_true", help="end the processes with SIGTERM")
+    options = parser.parse_args()
     become_subreaper()
     os.umask(0o022)
     with tempfile.TemporaryDirectory() as temporary_directory:
-        make_image(Path(sys.argv[1]), Path(temporary_directory))
+        make_image(options, Path(temporary_directory))
+
+
+if __name__ == "__main__":
+    main()
