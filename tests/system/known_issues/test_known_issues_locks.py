@@ -108,8 +108,8 @@ def test_lock_after_the_restart_of_a_manager_waits_for_no_unrelated_lapse(make_c
                            expulsion_timeout=None)
 
     def is_node_lapsed():
-        members = json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)["members"]
-        return any((member["name"], member["state"]) == ("node-0", "lapsed") for member in members)
+        report = json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
+        return any((member["name"], member["state"]) == ("node-0", "lapsed") for member in report["members"])
 
     cluster.pause("node-0")
     try:

@@ -135,8 +135,9 @@ def make_image(options, directory):
     finally:
         cluster.down()
     (cluster.directory / "expected.json").write_text(json.dumps(describe_tree(reference_root), indent=1))
-    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file", options.output_path,
-                    "--directory", cluster.directory, "cluster.toml", "expected.json", "disk"], check=True)
+    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file",
+                    options.output_path, "--directory", cluster.directory, "cluster.toml", "expected.json",
+                    "disk"], check=True)
 
 
 def main():
