@@ -1,11 +1,9 @@
 # POSIX ACLs
 
-Not merged. The work is `journal/patches/posix-acls.patch`, against `a0097c1e`. It has one [known race](#the-open-race), and two of its tests fail because of it.
-
 ## Problem
 
 `mv` of a file with the ACL `user:5003:rw-, group::---` onto GyreFS exits with 0. The user loses access, and the owning group gains write
-access, because the mask becomes the group bits. With the patch, both keep what they had.
+access, because the mask becomes the group bits. With ACLs, both keep what they had.
 
 ## Decisions
 
@@ -17,33 +15,13 @@ access, because the mask becomes the group bits. With the patch, both keep what 
 | Approvals | `Permissions` includes the access ACL, so approvals and `OwnerNotice` carry its bytes: 44 for one named user. | Approvals with `permission_version` are shorter, but a change of the default ACL would void them, and a notice would pair a new version with an old ACL. |
 | Who may set an ACL | The metanode checks the owner, and ignores approvals. | The kernel does not fetch the owner before this check. |
 | Umask | With `FUSE_DONT_MASK`, the request carries it, and the metanode applies it unless there is a default ACL. | The kernel's masking defeats default ACLs. |
-| The kernel's ACL fetch | `dispatch_request` answers from the node id's attributes, before `begin_request`. | A normal request would cost a fetch, and break the recognition of renames and calls. |
+| The kernel's ACL fetch | `AclFetchServer` answers from the node id's attributes, before `begin_request`. | A normal request would cost a fetch, and break the recognition of renames and calls. |
 | An empty mask | The ACL is ignored, as in Linux. | The POSIX draft denies a named user what the others may do. |
-| Concurrent writes | A change of the access ACL takes the whole write token, because it can make a setgid file executable. | Taking it only for a setgid file needs the mode before the lock. |
+| Concurrent writes | An access ACL that lets the group execute takes the whole write token, because it can make a setgid file executable. | Taking it only for a setgid file needs the mode before the lock. The first version took it for every ACL, which flushes each file of `cp -a`. |
+| Snapshots | No code: a header version contains both ACLs. Its reservation stays 1 KiB, so a large ACL, like a long symbolic link, exceeds it until the next report of the usage. | Reserving for the largest header would take over 30 KiB for each removal. |
 | fsck | A malformed ACL, or one that contradicts the mode, is removed together with the group's and the others' permissions. | Removing only the ACL would grant what its entries denied. |
 
-## What was run
-
-On Linux 7.3. The first four rows ran on the final patch. The others ran on the same product changes before their last rebase.
-
-| Check | Result |
-|---|---|
-| `tests/system/posix/test_acls.py` | 3 pass, and both cases of `test_access_sees_the_mode_and_the_acl_of_one_version` **fail** |
-| The `mv` above, onto one mount and checked on another | Right |
-| `Acl*`, `*Authoriz*` and `FsckTest.DetectsMalformedAcl`, which also repairs | 29 pass |
-| `simulate --seed 11000 --seeds 30 --acls --delays` | No violation |
-| `simulate --seed 11100 --seeds 40 --acls --lapses --timeouts` | No violation |
-| The comparison of 1,500 random calls by five users on two mounts with a local disk, 12 more seeds | No difference |
-| Each of the 8 new guards, disabled | Its test in `guards.txt` fails |
-| 175 existing system tests: `test_authorization`, `test_attributes`, `test_differential`, `test_unnamed_files`, `test_local_semantics`, `test_applications`, `test_fuse_operations`, `test_attribute_replies`, `test_directory_moves`, `test_node_ids`, `test_concurrent_exchanges` | Pass |
-
-The simulator also detects the absence of `acl_evaluation`, `acl_inheritance`, `acl_sets_mode` and `chmod_sets_acl_mask` within 3 seeds.
-Its first version missed the last, because the evaluation takes the mask from the mode. It now compares the stored ACL too.
-
-CMake built only `gyrefs`. The unit tests and the simulator were compiled by hand, and linked with the product's libraries and a switchable `authorization.cc`.
-The patch adds an empty ACL to three expected values in `authorization_test.cc`, and changes no other existing assertion.
-
-## The open race
+## The race between the mode and the ACL
 
 The wrong guess was that an answer from the node id's attributes keeps the mode and the ACL of one version together. In the experiment, one node alternates
 between an ACL and none, 3,400 to 4,200 times in 4 s. Both states give a user the same result, and three processes of that user make calls on another node.
@@ -53,25 +31,50 @@ between an ACL and none, 3,400 to 4,200 times in 4 s. Both states give a user th
 | Permit | 26 of 7,566 | 0 of 4,245 |
 | Deny | 13 of 7,222 | 0 of 7,481 |
 
-The mode of the version with the ACL, without that ACL, gives exactly these results. The node repeats the check of an `open` after a change, which should
-prevent a wrong grant, but not a wrong refusal. `chdir` and the opening of a FIFO have only the kernel's check, like `access`.
-Two causes are likely. Both are inferred, and neither remedy was tried:
+The mode of the version with the ACL, without that ACL, gives exactly these results. The kernel reads the mode, and then the ACL from its cache or from the daemon.
+An ACL decides alone, so only the answer "no ACL" can go with a wrong mode. That has two causes:
 
-1. The ACL is removed between a thread's GETATTR and its fetch. If the version has changed since that GETATTR, the answer could be the three-entry ACL that
-   equals the current mode, in place of ENODATA. The kernel would then decide by that ACL. An explicit `getxattr` must still get ENODATA.
-2. The kernel discards its cached ACL before it sends GETATTR. Another thread can cache "no ACL" before the reply brings the new mode.
-   A `FUSE_NOTIFY_INVAL_INODE` without a page range, before the first reply with a new version, should discard it again.
+1. The kernel drops its cached ACL *before* it sends GETATTR. Another thread can cache "no ACL" before the reply brings the mode of a new one.
+   `KernelNode::record_attributes` now has the inode invalidated as soon as it sees other ACLs. The same window could keep an ACL that a finished call had revoked.
+2. The ACL is removed between a thread's read of the mode and its fetch.
+
+| Remedy for the second | Verdict |
+|---|---|
+| Always answer a missing ACL with the three entries that equal the mode | `getxattr` uses the same request and the same cache, so `ls -l` would mark every file with `+`. |
+| Do that only if the version has changed since the thread's GETATTR | `fstat` and `fgetxattr` send the same two requests, and a thread that uses the kernel's cached attributes sends no GETATTR. |
+| Fail the fetch with ESTALE | The kernel repeats a call only once. |
+| For 5 s after a removal, tell a check from `getxattr` by `/proc`, and prevent the caching of both answers | **Chosen.** An inode whose ACL does not change pays nothing. |
+
+Only the last was built. The check of a path inside a `getxattr` call counts as that call, and so keeps the race. The node repeats that check, so the result can only be a wrong refusal.
+
+## Cost
+
+Counts for each call on a file three components deep, without an ACL, on a node that has not created it. The owner is root.
+
+| Call | Requests before | Requests now, by the owner | By another user | Token requests, before and now |
+|---|---|---|---|---|
+| `stat` | 7 | 7 | 7 + 3 fetches | 2 |
+| `open` and `close` | 10 | 10 | 10 + 4 fetches | 4 |
+| `pwrite` of 100 kB | 1 | | 1 | 1 |
+| `cp -a`, for each small file, without its WRITE | 13.2 | 14.2, and one command of an agent | | 5.2 |
+
+The daemon answers a fetch from its memory, without a coroutine or a message. The kernel sends it because `FUSE_POSIX_ACL` applies to the whole mount, and without that flag it would refuse a named user by the mode.
+No time was measured.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `tests/system/posix/test_acls.py`, with the unchanged test of the race | Passes |
+| The `mv` above, onto one mount and checked on another | Right |
+| 1,500 random calls by five users on two mounts, compared with a local disk, 12 more seeds | No difference, before the remedies of the race |
+| Each of the 8 guards, disabled | Its test in `guards.txt` fails |
+
+The simulator (`--acls`) also detects the absence of `acl_evaluation`, `acl_inheritance`, `acl_sets_mode` and `chmod_sets_acl_mask` within 3 seeds.
+Its first version missed the last, because the evaluation takes the mask from the mode. It now compares the stored ACL too.
 
 ## What is left
 
-1. Fix the race, so that the two tests pass unchanged, and remove its line from `docs/acls.md`.
-2. `getxattr` of an ACL on a descriptor or a mount point does not refresh the attributes, so it can miss a remote change until the next `stat`.
-   `docs/acls.md` says so. It has no test and no fix.
-3. The early answer in `dispatch_request` has no guard, because `src/fuse` has no switchable copy. It needs a test of renames by a caller who owns none of the directories.
-   Owners cause no ACL fetch, so the tests that run as root on its own files do not cover it.
-4. Add tests for the ACL in `OwnerNotice`, the increment of `permission_version` by a default ACL, inheritance by `O_TMPFILE`, ENOSPC with large ACLs, and callers in a user namespace.
-5. Build `all`, and run the whole suite, `guard_list`, clang-tidy, the sanitizers, pjdfstest, the format images and the oldest supported kernel. The mount now requires `FUSE_POSIX_ACL`, of Linux 4.9.
-6. Measure; nothing was timed. Every check by a non-owner costs one more request, also without an ACL, which affects the opens of a job. `cp -a` now sets an ACL in place of `chmod`.
-   Each metadata record of an inode carries its ACLs. If the extra request is too slow, it decides whether ACLs can be on by default.
-7. Check that the field numbers 45 and 46 of `Inode` are still free. Link `docs/acls.md` from the README, name `--acls` in `docs/testing.md`, add the repair to `docs/internals/damage.md`,
-   and give the backup commands in `test_applications.py` the options `-A` and `--acls`, which the patch adds to `docs/operations.md`. There is no metric for ACLs.
+- `getxattr` of an ACL on a descriptor or a mount point can miss a remote change until the next `stat`. The kernel answers it from its cache, which has no timeout.
+- The rules of `AclFetchServer` have no guards, because `src/fuse` has no switchable copy.
+- ENOSPC with large ACLs, callers in a user namespace, and kernels other than 7.3 are untested.

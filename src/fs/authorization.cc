@@ -2,10 +2,14 @@
 
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <linux/posix_acl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+
+#include "base/guard.h"
+#include "fs/acl.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -22,7 +26,10 @@ bool contains_id(const std::vector<Range>& ranges, uint64_t id) {
 
 bool is_approved(const Credentials& caller, const Attributes& inode) {
   const auto approval = caller.approvals.find(inode.inode);
-  return approval != caller.approvals.end() && approval->second == get_permissions(inode);
+  if (approval == caller.approvals.end()) return false;
+  Permissions permissions = get_permissions(inode);
+  if (!GYREFS_GUARD(acl_approval)) permissions.access_acl = approval->second.access_acl;
+  return approval->second == permissions;
 }
 
 Result<const Privileges*> get_privileges(const Credentials& caller) {
@@ -73,8 +80,27 @@ Result<uint32_t> clear_set_id_bits(const Credentials& caller, const Attributes& 
   return restrict_set_group_id(caller, inode, inode.group_id, inode.mode & ~S_ISUID);
 }
 
+// For a `caller` that does not own `inode`. The group bits of the mode equal the ACL's mask entry.
+Result<bool> is_permitted_by_acl(const Credentials& caller, const Attributes& inode, int mask) {
+  ASSIGN_OR_RETURN(const Acl acl, Acl::parse_stored(inode.access_acl));
+  bool has_matching_group = false;
+  for (const AclEntry& entry : acl.get_entries()) {
+    const bool is_permitted = has_bits(entry.permissions & inode.mode >> 3, mask);
+    if (entry.tag == ACL_USER && entry.id == caller.user_id) return is_permitted;
+    if (entry.tag != ACL_GROUP_OBJ && entry.tag != ACL_GROUP) continue;
+    ASSIGN_OR_RETURN(const bool is_member,
+                     is_group_member(caller, entry.tag == ACL_GROUP ? entry.id : inode.group_id));
+    if (is_member && is_permitted) return true;
+    has_matching_group |= is_member;
+  }
+  return !has_matching_group && has_bits(inode.mode, mask);
+}
+
 Result<bool> is_permitted_by_mode(const Credentials& caller, const Attributes& inode, int mask) {
   if (caller.user_id == inode.user_id) return has_bits(inode.mode >> 6, mask);
+  // Linux ignores an ACL whose mask is empty.
+  if (!inode.access_acl.empty() && (inode.mode & S_IRWXG) != 0 && GYREFS_GUARD(acl_evaluation))
+    return is_permitted_by_acl(caller, inode, mask);
   const bool is_permitted_to_group = has_bits(inode.mode >> 3, mask);
   const bool is_permitted_to_others = has_bits(inode.mode, mask);
   if (is_permitted_to_group == is_permitted_to_others) return is_permitted_to_others;
@@ -128,9 +154,39 @@ Result<uint32_t> compute_changed_mode(const Credentials& caller, const Attribute
   return restrict_set_group_id(caller, inode, group_id, mode);
 }
 
+// The kernel checks the owner without fetching it, so an approval does not count.
+Status check_acl_changes(const Credentials& caller, const Attributes& inode,
+                         const AttributeChanges& changes) {
+  if (!changes.access_acl && !changes.default_acl) return {};
+  if (S_ISLNK(inode.mode)) return make_error(EOPNOTSUPP);
+  if (changes.access_acl && changes.mode) return make_error(EINVAL);
+  if (changes.default_acl && !changes.default_acl->empty()) {
+    if (!S_ISDIR(inode.mode)) return make_error(EACCES);
+    RETURN_IF_ERROR(Acl::parse(*changes.default_acl).status());
+  }
+  return GYREFS_GUARD(acl_ownership) ? check_ownership(caller, inode) : Status();
+}
+
+// Returns `permissions` with the access ACL `encoded`, and the mode that follows from it.
+Result<Permissions> replace_access_acl(const Credentials& caller, const Attributes& inode,
+                                       Permissions permissions, std::string_view encoded) {
+  permissions.access_acl.clear();
+  if (encoded.empty()) return permissions;
+  ASSIGN_OR_RETURN(const Acl acl, Acl::parse(encoded));
+  if (GYREFS_GUARD(acl_sets_mode)) permissions.mode = (permissions.mode & ~ACCESSPERMS) | acl.get_mode();
+  if (GYREFS_GUARD(acl_set_group_id)) {
+    ASSIGN_OR_RETURN(permissions.mode,
+                     restrict_set_group_id(caller, inode, permissions.group_id, permissions.mode));
+  }
+  permissions.access_acl = acl.encode_with_mode(permissions.mode);
+  return permissions;
+}
+
 }  // namespace
 
-Permissions get_permissions(const Attributes& inode) { return {inode.mode, inode.user_id, inode.group_id}; }
+Permissions get_permissions(const Attributes& inode) {
+  return {inode.mode, inode.user_id, inode.group_id, inode.access_acl};
+}
 
 Status check_access(const Credentials& caller, const Attributes& inode, int mask) {
   if (is_approved(caller, inode)) return {};
@@ -193,14 +249,23 @@ Status check_link_source(const Credentials& caller, const Attributes& inode) {
 }
 
 Result<Permissions> compute_new_permissions(const Credentials& caller, const Attributes& directory,
-                                            uint32_t mode) {
-  if (!has_bits(directory.mode, S_ISGID)) return Permissions{mode, caller.user_id, caller.group_id};
-  if (S_ISDIR(mode)) {
+                                            uint32_t mode, uint32_t umask) {
+  const bool inherits_group = has_bits(directory.mode, S_ISGID);
+  if (inherits_group && S_ISDIR(mode)) {
     mode |= S_ISGID;
-  } else if (has_bits(mode, kExecutableSetGroupId) && !is_approved(caller, directory)) {
+  } else if (inherits_group && has_bits(mode, kExecutableSetGroupId) && !is_approved(caller, directory)) {
     ASSIGN_OR_RETURN(mode, restrict_set_group_id(caller, directory, directory.group_id, mode));
   }
-  return Permissions{mode, caller.user_id, directory.group_id};
+  Permissions permissions{mode, caller.user_id, inherits_group ? directory.group_id : caller.group_id, {}};
+  if (S_ISLNK(mode)) return permissions;
+  if (directory.default_acl.empty() || !GYREFS_GUARD(acl_inheritance)) {
+    if (GYREFS_GUARD(creation_umask)) permissions.mode &= ~(umask & ACCESSPERMS);
+    return permissions;
+  }
+  ASSIGN_OR_RETURN(const Acl acl, Acl::parse_stored(directory.default_acl));
+  permissions.mode &= ~ACCESSPERMS | acl.get_mode();
+  permissions.access_acl = acl.encode_with_mode(permissions.mode);
+  return permissions;
 }
 
 Result<uint32_t> compute_mode_after_write(const Credentials& caller, const Attributes& inode) {
@@ -219,9 +284,17 @@ Result<Permissions> authorize_attribute_changes(const Credentials& caller, const
   // The kernel does not check a change of the write mode.
   if (!is_approved(caller, inode) || changes.is_buffered)
     RETURN_IF_ERROR(check_attribute_changes(caller, inode, changes));
+  RETURN_IF_ERROR(check_acl_changes(caller, inode, changes));
   ASSIGN_OR_RETURN(const uint32_t mode, compute_changed_mode(caller, inode, changes));
-  return Permissions{mode, changes.user_id.value_or(inode.user_id),
-                     changes.group_id.value_or(inode.group_id)};
+  Permissions permissions{mode, changes.user_id.value_or(inode.user_id),
+                          changes.group_id.value_or(inode.group_id), inode.access_acl};
+  if (changes.access_acl)
+    return replace_access_acl(caller, inode, std::move(permissions), *changes.access_acl);
+  if (changes.mode && !inode.access_acl.empty() && GYREFS_GUARD(chmod_sets_acl_mask)) {
+    ASSIGN_OR_RETURN(const Acl acl, Acl::parse_stored(inode.access_acl));
+    permissions.access_acl = acl.encode_with_mode(mode);
+  }
+  return permissions;
 }
 
 }  // namespace gyrefs::fs

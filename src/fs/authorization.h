@@ -24,9 +24,10 @@ Status check_entry_creation(const Credentials& caller, const Attributes& directo
 Status check_entry_removal(const Credentials& caller, const Attributes& directory, const Attributes& child);
 // The check of fs.protected_hardlinks.
 Status check_link_source(const Credentials& caller, const Attributes& inode);
-// Returns the permissions of an inode that `caller` creates in `directory` with `mode`.
+// Returns the permissions of an inode that `caller` creates in `directory` with `mode`. The default ACL
+// of `directory` restricts `mode`, and `umask` does so only if there is none.
 Result<Permissions> compute_new_permissions(const Credentials& caller, const Attributes& directory,
-                                            uint32_t mode);
+                                            uint32_t mode, uint32_t umask = 0);
 
 // Returns the mode of `inode` after `caller` has changed its contents.
 Result<uint32_t> compute_mode_after_write(const Credentials& caller, const Attributes& inode);

@@ -42,6 +42,7 @@ proto::Credentials serialize_credentials(const Credentials& credentials) {
     approval.set_mode(permissions.mode);
     approval.set_user_id(permissions.user_id);
     approval.set_group_id(permissions.group_id);
+    approval.set_access_acl(permissions.access_acl);
   }
   if (const MovableDirectories& directories = credentials.movable_directories)
     message.mutable_movable_directories()->mutable_inodes()->Add(directories->begin(), directories->end());
@@ -60,7 +61,8 @@ Credentials parse_credentials(const proto::Credentials& message) {
                               .protects_hard_links = input.protects_hard_links()};
   }
   for (const proto::Credentials::Approval& approval : message.approvals())
-    credentials.approvals[approval.inode()] = {approval.mode(), approval.user_id(), approval.group_id()};
+    credentials.approvals[approval.inode()] = {approval.mode(), approval.user_id(), approval.group_id(),
+                                               approval.access_acl()};
   if (message.has_movable_directories()) {
     const auto& inodes = message.movable_directories().inodes();
     credentials.movable_directories.emplace(inodes.begin(), inodes.end());

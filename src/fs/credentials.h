@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/range.h"
@@ -20,6 +21,8 @@ struct Permissions {
   uint32_t mode = 0;
   uint32_t user_id = 0;
   uint32_t group_id = 0;
+  // Encoded as in fs/acl.h.
+  std::string access_acl;
 
   bool operator==(const Permissions&) const = default;
 };

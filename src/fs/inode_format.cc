@@ -44,7 +44,7 @@ std::string serialize_inode(proto::Inode record) {
   fields[kAccessTime] = record.access_time() ^ record.modification_time();
   fields[kChangeTime] = record.change_time() ^ record.modification_time();
   fields[kContentEpoch] = record.content_epoch();
-  set_permissions(record, {.mode = 0, .user_id = 0, .group_id = 0});
+  set_permissions(record, {.mode = 0, .user_id = 0, .group_id = 0, .access_acl = record.access_acl()});
   record.clear_link_count();
   record.clear_size();
   record.clear_allocated_bytes();
@@ -107,13 +107,16 @@ Attributes make_attributes(InodeId inode, const proto::Inode& record) {
           .permission_version = record.permission_version(),
           .parent = record.parent(),
           .project = record.project(),
-          .is_buffered = record.is_buffered()};
+          .is_buffered = record.is_buffered(),
+          .access_acl = record.access_acl(),
+          .default_acl = record.default_acl()};
 }
 
-void set_permissions(proto::Inode& record, Permissions permissions) {
+void set_permissions(proto::Inode& record, const Permissions& permissions) {
   record.set_mode(permissions.mode);
   record.set_user_id(permissions.user_id);
   record.set_group_id(permissions.group_id);
+  record.set_access_acl(permissions.access_acl);
 }
 
 uint64_t count_touched_blocks(Range range) {

@@ -61,7 +61,7 @@ Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::stri
 Attributes make_attributes(InodeId inode, const proto::Inode& record);
 // Returns true if the inode is deleted, but its object stays for its versions.
 inline bool is_retained(const proto::Inode& record) { return record.is_deleted() && record.has_versions(); }
-void set_permissions(proto::Inode& record, Permissions permissions);
+void set_permissions(proto::Inode& record, const Permissions& permissions);
 // Counts the blocks of kSeekBlockSize bytes that `range` overlaps.
 uint64_t count_touched_blocks(Range range);
 // Adds the mappings of dirty writes to a copy of the record that is not stored.

@@ -5,6 +5,8 @@
 
 #include <deque>
 
+#include "fs/acl.h"
+
 namespace gyrefs::fsck {
 namespace {
 
@@ -101,6 +103,9 @@ class NamespaceChecker {
           fmt::format("the link count is {}, but there are {} links", record.link_count(), link_count));
     if (S_ISDIR(record.mode()) && inode.directory != 0 && record.parent() != inode.directory)
       add_problem(fmt::format("the parent is {}, not {}", record.parent(), inode.directory));
+    if (!fs::has_consistent_acls(record.mode(), record.access_acl(), record.default_acl()))
+      add_problem(
+          fmt::format("{} has an ACL that is malformed or contradicts its mode", findings_.get_path(id)));
     if (record.is_salvaged())
       add_problem(fmt::format("{} has lost metadata since the last repair", findings_.get_path(id)));
   }

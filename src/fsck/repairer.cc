@@ -5,6 +5,7 @@
 #include "base/timeouts.h"
 #include "cluster/damage_reporting.h"
 #include "cluster/disk_changes.h"
+#include "fs/acl.h"
 #include "fs/inode_salvage.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/directory.h"
@@ -161,6 +162,14 @@ class Repairer {
                  S_ISDIR(record.mode()) ? "entries and " : "");
       }
       record.clear_is_salvaged();
+      if (!fs::has_consistent_acls(record.mode(), record.access_acl(), record.default_acl())) {
+        // The entries may have denied what the mode permits.
+        log_step("Removing the ACLs of {}, and the permissions of all but its owner", path);
+        fs::set_permissions(record,
+                            {record.mode() & ~(S_IRWXG | S_IRWXO), record.user_id(), record.group_id(), {}});
+        record.clear_default_acl();
+        record.set_permission_version(record.permission_version() + 1);
+      }
       if (S_ISDIR(record.mode())) {
         const InodeId parent = id == kRootInode ? id : findings_.inodes.at(id).directory;
         if (record.parent() != parent) log_step("Correcting the parent of {}", path);

@@ -147,6 +147,8 @@ std::unique_ptr<Workload> make_buffered_workload(Simulator& simulator, std::stri
 std::unique_ptr<Workload> make_quota_workload();
 // Changes of small trees, and snapshots of them, each of which must be one instant of the history.
 std::unique_ptr<Workload> make_snapshot_workload(Simulator& simulator);
+// Changes of ACLs and modes, and creations that they permit or deny.
+std::unique_ptr<Workload> make_acl_workload();
 // Byte-range locks, checked for mutual exclusion, also across their reclaim after an expulsion. Each starts
 // below `offset_count`, and is held for less than 100 times `hold_unit`.
 std::unique_ptr<Workload> make_lock_workload(std::string name, uint64_t offset_count, Duration hold_unit);

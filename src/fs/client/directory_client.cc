@@ -22,9 +22,11 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
   request.mutable_create()->set_device(properties.device);
   request.mutable_create()->set_symlink_target(std::move(properties.symlink_target));
   request.mutable_create()->set_is_unnamed(properties.is_unnamed);
+  request.mutable_create()->set_umask(properties.umask);
   proto::Inode last_record;
-  set_permissions(last_record,
-                  {.mode = properties.mode, .user_id = caller.user_id, .group_id = caller.group_id});
+  set_permissions(
+      last_record,
+      {.mode = properties.mode & ~properties.umask, .user_id = caller.user_id, .group_id = caller.group_id});
   last_record.set_device(properties.device);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request, std::move(caller)));
   inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);

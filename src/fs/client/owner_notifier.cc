@@ -19,6 +19,7 @@ Task<> OwnerNotifier::notify_holders(Attributes attributes) {
   notice.set_mode(attributes.mode);
   notice.set_user_id(attributes.user_id);
   notice.set_group_id(attributes.group_id);
+  notice.set_access_acl(attributes.access_acl);
   const std::set<Incarnation> nodes =
       co_await context_.holders.list_other_holders({attributes.inode, token::TokenKind::kOpen});
   co_await context_.holders.call_nodes<proto::OwnerNoticeReply>(nodes, notice);
@@ -26,8 +27,9 @@ Task<> OwnerNotifier::notify_holders(Attributes attributes) {
 
 Task<Result<proto::OwnerNoticeReply>> OwnerNotifier::answer_notice(const proto::OwnerNotice& notice,
                                                                    rpc::CallContext&) {
-  co_await inodes_.update_permissions(notice.inode(), notice.permission_version(),
-                                      {notice.mode(), notice.user_id(), notice.group_id()});
+  co_await inodes_.update_permissions(
+      notice.inode(), notice.permission_version(),
+      {notice.mode(), notice.user_id(), notice.group_id(), notice.access_acl()});
   co_return proto::OwnerNoticeReply();
 }
 

@@ -35,7 +35,8 @@ constexpr std::array kI386Calls = std::to_array<I386Call>({
     {14, SYS_mknod},        {297, SYS_mknodat},      {9, SYS_link},
     {303, SYS_linkat},      {83, SYS_symlink},       {304, SYS_symlinkat},
     {38, SYS_rename},       {302, SYS_renameat},     {353, SYS_renameat2},
-    {55, SYS_fcntl},        {221, SYS_fcntl},
+    {55, SYS_fcntl},        {221, SYS_fcntl},        {229, SYS_getxattr},
+    {230, SYS_lgetxattr},   {231, SYS_fgetxattr},
 });
 
 }  // namespace

@@ -61,6 +61,10 @@ struct Notification {
 void write_notification(int descriptor, const Notification& notification,
                         const std::atomic<bool>& is_cancelled);
 
+// Drops the cached attributes, and waits for no page or inode lock. Returns false if the kernel lacks
+// `node_id`.
+bool invalidate_attributes(int descriptor, uint64_t node_id);
+
 // Gives the calling thread a private descriptor table with only the standard streams, `retained_descriptors`
 // and `device_descriptor`, which becomes a clone of the device if the kernel allows that. If the process is
 // killed while the thread waits for a page, its other descriptors are then closed, so its peers see the exit.

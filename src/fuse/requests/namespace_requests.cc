@@ -12,11 +12,11 @@ Task<Reply> handle_mknod(const HandlerContext& context, const Request& request) 
   if (request.header.opcode == FUSE_MKNOD) {
     const auto input = request.get_argument<fuse_mknod_in>();
     name = request.get_string(sizeof(input));
-    properties = {.mode = input.mode, .device = input.rdev};
+    properties = {.mode = input.mode, .device = input.rdev, .umask = input.umask};
   } else if (request.header.opcode == FUSE_MKDIR) {
     const auto input = request.get_argument<fuse_mkdir_in>();
     name = request.get_string(sizeof(input));
-    properties = {.mode = S_IFDIR | (input.mode & ALLPERMS)};
+    properties = {.mode = S_IFDIR | (input.mode & ALLPERMS), .umask = input.umask};
   } else {
     name = request.get_string();
     properties = {.mode = S_IFLNK | ACCESSPERMS, .symlink_target = request.get_string(name.size() + 1)};
@@ -32,7 +32,8 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
   const InodeId directory = request.inode;
   const bool is_unnamed = request.has_opcode(FUSE_TMPFILE);
   const std::string name = is_unnamed ? "" : request.get_string(sizeof(input));
-  const fs::NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS), .is_unnamed = is_unnamed};
+  const fs::NewInode properties{
+      .mode = S_IFREG | (input.mode & ALLPERMS), .is_unnamed = is_unnamed, .umask = input.umask};
   // An iteration is repeated if another node removes the file meanwhile.
   while (context.runtime.get_time() < request.deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/channel/device.h"
+#include "fuse/requests/acl_requests.h"
 #include "fuse/requests/file_reopener.h"
 #include "fuse/requests/lock_requests.h"
 
@@ -14,6 +15,7 @@ class RequestServer {
       : context_(context), device_(std::move(device)), request_tasks_(parent_tasks) {}
 
   void dispatch_request(Request request);
+  void handle_acl_change(KernelNode& node) { acl_fetches_.handle_change(node); }
 
   // The steps of a shutdown. A refused request fails with ENOTCONN.
   // This one also ends the waits that have no deadline.
@@ -45,6 +47,7 @@ class RequestServer {
   SharedState& state_ = *device_->get_shared_state();
   LockRequests locks_{context_};
   FileReopener reopener_{context_};
+  AclFetchServer acl_fetches_{context_, *device_};
   Histogram& read_latency_ = context_.metrics.get_histogram("read_latency");
   Histogram& write_latency_ = context_.metrics.get_histogram("write_latency");
   Histogram& metadata_latency_ = context_.metrics.get_histogram("metadata_latency");

@@ -14,9 +14,9 @@ from harness import MIB, open_descriptor, run_concurrently, wait_until
 
 SOURCE_DIRECTORY = Path(__file__).parents[3] / "src"
 FORTRAN_SOURCE = Path(__file__).parents[1] / "programs/fortran_io.f90"
-TAR = ["tar", "--xattrs", "--sparse", "--format=posix"]
+TAR = ["tar", "--acls", "--xattrs", "--sparse", "--format=posix"]
 # By default, rsync ignores the nanoseconds when it decides whether to set the time of a symbolic link.
-RSYNC = ["rsync", "-aHSX", "--modify-window=-1"]
+RSYNC = ["rsync", "-aAHSX", "--modify-window=-1"]
 GIT = ["git", "-c", "user.name=Test", "-c", "user.email=test@example.invalid"]
 MAKEFILE = """
 program: main.o $(patsubst %.c,%.o,$(wildcard part*.c))

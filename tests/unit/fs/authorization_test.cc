@@ -130,9 +130,9 @@ TEST_F(AuthorizationTest, LinkSourceFollowsProtectedHardlinks) {
 TEST_F(AuthorizationTest, NewInodeInheritsFromASetGroupIdDirectory) {
   const Attributes directory = make_directory(02777);
   EXPECT_EQ(*compute_new_permissions(other_, make_directory(0777), S_IFREG | 02755),
-            (Permissions{S_IFREG | 02755, kOtherUserId, kOtherUserId}));
+            (Permissions{S_IFREG | 02755, kOtherUserId, kOtherUserId, ""}));
   EXPECT_EQ(*compute_new_permissions(other_, directory, S_IFDIR | 0755),
-            (Permissions{S_IFDIR | 02755, kOtherUserId, kGroupId}));
+            (Permissions{S_IFDIR | 02755, kOtherUserId, kGroupId, ""}));
   EXPECT_THAT(compute_new_permissions(other_, directory, S_IFREG | 02755), HasMode(0755));
   EXPECT_THAT(compute_new_permissions(other_, directory, S_IFREG | 02644), HasMode(02644));
   EXPECT_THAT(compute_new_permissions(member_, directory, S_IFREG | 02755), HasMode(02755));
@@ -157,7 +157,7 @@ TEST_F(AuthorizationTest, ChownNeedsTheCapabilityExceptForTheGroupsOfTheOwner) {
   EXPECT_THAT(authorize_attribute_changes(member_, file, {.user_id = kOwnerId}), HasError(EPERM));
   EXPECT_THAT(authorize_attribute_changes(member_, file, {.group_id = kGroupId}), HasError(EPERM));
   EXPECT_EQ(*authorize_attribute_changes(make_capable_caller(CAP_CHOWN), file, {.user_id = 1, .group_id = 2}),
-            (Permissions{file.mode, 1, 2}));
+            (Permissions{file.mode, 1, 2, ""}));
 }
 
 TEST_F(AuthorizationTest, ChownClearsTheSetIdBitsOfAFile) {

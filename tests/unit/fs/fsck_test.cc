@@ -130,6 +130,11 @@ TEST_F(FsckTest, DetectsWrongLinkCount) {
   expect_problem("the link count is 2, but there are 1 links");
 }
 
+TEST_F(FsckTest, DetectsMalformedAcl) {
+  edit_inode(first_, [](Contents& contents) { contents.record.set_access_acl("malformed"); });
+  expect_problem("/first has an ACL that is malformed or contradicts its mode");
+}
+
 TEST_F(FsckTest, DetectsUnreachableInode) {
   edit_inode(kRootInode, [](Contents& contents) { contents.entries.clear(); });
   expect_problem(fmt::format("inode {}: unreachable from the root", first_));

@@ -17,7 +17,7 @@ using testing::ElementsAre;
 // A kernel with one file, which is open for reading.
 class KernelCacheTest : public testing::Test, public KernelInterface {
  protected:
-  static constexpr fs::Attributes kFile{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
+  static inline const fs::Attributes kFile{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
 
   KernelCacheTest() { node_->reader_count = 1; }
 

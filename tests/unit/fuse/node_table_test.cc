@@ -9,7 +9,7 @@ namespace gyrefs::fuse {
 namespace {
 
 const Location kFileLocation{FUSE_ROOT_ID, "file"};
-constexpr fs::Attributes kFileAttributes{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
+const fs::Attributes kFileAttributes{.inode = 7, .mode = S_IFREG | 0644, .size = 100};
 
 TEST(NodeTableTest, KeepsIdWhileFileGrowsAndUntilLastForget) {
   Metrics metrics;
