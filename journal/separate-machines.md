@@ -52,3 +52,8 @@ The checkpoint gained 8 to 13% in each pair. The reads did not, and the last rea
 The real-time priority gained 3 to 10% for reads and about 3% for the steady checkpoint, for an eighth more CPU time. That is too little for threads that could starve the ranks, so it is no setting.
 
 The waits that 700 machines showed do not occur at this size, so their fixes remain unmeasured. The cluster lived for 7 minutes.
+
+## 700 machines again: which wait is next?
+
+The fixes for the first run of this size address waits that 64 machines do not have: the roles' way to a spare node, the leader's work for regions, the opens, and the metanode of the read-back.
+Did they remove those waits, and what sets the pace now? Do the deaths of the metanode and of the leader now cost seconds? The answer decides the last speed work before the release, and only this size has it.
