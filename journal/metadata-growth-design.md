@@ -47,7 +47,7 @@ pages are in that order. Hash order would have spread each eviction over all pag
 
 ## Measurements
 
-[performance.md](../docs/performance.md#many-files) has the runs with real files. The store alone, on a simulated disk with generated page records (each logged
+[performance.md](capacity-measurements.md#many-files) has the runs with real files. The store alone, on a simulated disk with generated page records (each logged
 four times) and 180,000 resident entries, in CPU time at a load of about 60:
 
 | Pages | Corresponds to | Log | Recovery | Memory |

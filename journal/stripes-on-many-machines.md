@@ -5,7 +5,7 @@
 At `8f8e13f`, the checkpoint reached 0.4 of `bench/stripe_probe`, and the terrain 0.6. Each change against that has its own entry:
 [stripe classes](stripe-classes.md), [placement by load](placement-by-load.md), [streaming reads](streaming-reads.md),
 [streaming writers](streaming-writers.md), [the size marker](size-marker.md), [the metanode role](metanode-role.md) and [failover](failover.md).
-This entry measures them together. The commands are in [scale](../docs/scale.md#the-forecast-cycle).
+This entry measures them together. The commands are in [scale](earlier-measurements-on-many-machines.md#the-forecast-cycle).
 
 The machines are virtual. Their network is a user-space tunnel on the same core, and their speeds differ by up to a factor of 2. Rates are MB/s for
 each node, in the order of the runs.
@@ -41,7 +41,7 @@ ratio overstates that of a long read: `8f8e13f` reads ahead only from 5 s after 
 
 ## 256 machines, `9356a8b`
 
-One run each, which the [docs](../docs/scale.md#simultaneous-start) list. The new version ran first, so it also paid for any cold state of the
+One run each, which the [docs](earlier-measurements-on-many-machines.md#simultaneous-start) list. The new version ran first, so it also paid for any cold state of the
 machines. A run with the marker was stopped before its end. The gap to the probe is much larger than on 96 machines:
 
 - The checkpoint wrote 11 of 316 MB for each node in its first 3.2 s. The slowest `open` took 3.8 s.
