@@ -18,6 +18,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Buffered files](buffered-files.md)
 - [Inspecting callers without blocking the event loop](caller-inspection.md)
 - [Errors and expulsion inside a node](cancellation-and-errors.md)
+- [Petabytes, millions of files, and full disks](capacity-measurements.md)
 - [Space for a catch-up](catch-up-space.md)
 - [The checkpoint on 96 one-core machines](checkpoint-on-many-machines.md)
 - [Reading a checkpoint back through a new metanode](checkpoint-read-back.md)
@@ -37,6 +38,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [One state for each disk](disk-health.md)
 - [Disk I/O without io_uring](disk-io.md)
 - [Outdated and foreign disks are detected by stamps](disk-stamps.md)
+- [Earlier measurements on separate machines](earlier-measurements-on-many-machines.md)
 - [Measurements on one machine up to `d6fd493`](earlier-measurements.md)
 - [An unmounted daemon stops, and its mount point stays immutable](end-of-a-mount.md)
 - [Exact sizes and modification times](exact-sizes.md)
@@ -107,6 +109,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Recovering a region whose record is lost](record-recovery.md)
 - [One region table with live byte ranges](region-table.md)
 - [Readers that survive an expulsion](reopened-files.md)
+- [Slow checkpoints after one stall of a block server](repeated-checkpoints.md)
 - [Request leases again, and an unknown outcome for aborted calls](request-leases.md)
 - [Restarts without verification](restart-verification.md)
 - [Resumption after a lapse of the lease](resumption-after-a-lapse.md)
