@@ -422,6 +422,10 @@ class Client:
                 self._descriptors[file] = self._open_path(file, mode | flags)
         return self._descriptors[file]
 
+    def _get_path(self, relative_path: str) -> str:
+        """Returns a path through the descriptor of ".", for the calls that take no directory descriptor."""
+        return f"/proc/{os.getpid()}/fd/{self._open_file('.')}/{relative_path}"
+
     def _open_path(self, path: str, flags: int) -> int:
         return os.open(path, flags, 0o644, dir_fd=self._descriptors["."])
 

@@ -81,10 +81,6 @@ class MetadataClient(KernelClient):
             with self._record("hold", "program", method=method):
                 time.sleep(self._random.uniform(0, 0.2))
 
-    def _get_path(self, relative_path: str) -> str:
-        """Returns a path through the descriptor of ".", for the calls that take no directory descriptor."""
-        return f"/proc/{os.getpid()}/fd/{self._open_file('.')}/{relative_path}"
-
     def _get_catalog_path(self, file: str) -> str:
         return self._get_path(f"catalog/{get_catalog_name(file)}")
 

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from audit_acl_client import AclClient
 from audit_cache_client import CacheClient
 from audit_client import Client
 from audit_kernel_client import KernelClient
@@ -62,6 +63,8 @@ SCENARIOS = {
                                 settings=LAPSES | {"allow_read_only_mappings": True},
                                 client_type=CacheClient),
     "polled-paths": Scenario(POLLING_WORKLOADS, settings=LAPSES, client_type=CacheClient),
+    "acls": Scenario([AclClient.change_acl, *[KernelClient.probe_permission] * 3], settings=LAPSES,
+                     client_type=AclClient),
     "no-io-uring": Scenario(DEFAULT_WORKLOADS, disks_have_io_uring=False),
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
     "marker-default": Scenario(DEFAULT_WORKLOADS, settings={"use_size_marker": True}),
