@@ -10,7 +10,7 @@ namespace {
 constexpr int kSlowLatencyFactor = 4;
 // A block server is in a crash loop after this many consecutive short uptimes.
 constexpr uint32_t kCrashLoopUptimeCount = 2;
-// A new write counter sends the states of all disks to every member. This limits that to about 4 MB/s.
+// The write counters of all disks are sent to every member. This limits that to about 1 MB/s.
 constexpr Duration kIntervalPerSentState = 10us;
 
 }  // namespace

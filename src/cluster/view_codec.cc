@@ -147,6 +147,13 @@ proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const Cluster
   } else {
     for (DiskId disk = 0; disk < view.disks.size(); ++disk) {
       if (view.disks[disk] == base.disks[disk]) continue;
+      DiskState advanced_state = base.disks[disk];
+      advanced_state.write_counter = view.disks[disk].write_counter;
+      if (view.disks[disk] == advanced_state) {
+        delta.add_advanced_disks(disk);
+        delta.add_write_counters(advanced_state.write_counter);
+        continue;
+      }
       proto::ClusterViewDelta::ChangedDisk& change = *delta.add_changed_disks();
       change.set_disk(disk);
       *change.mutable_state() = encode_disk_state(view.disks[disk]);
@@ -183,6 +190,10 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
     if (change.disk() >= view.disks.size())
       return make_error(EINVAL, fmt::format("changed disk {} is out of range", change.disk()));
   }
+  if (delta.advanced_disks_size() != delta.write_counters_size() ||
+      std::ranges::any_of(delta.advanced_disks(), [&](DiskId disk) { return disk >= view.disks.size(); })) {
+    return make_error(EINVAL, "advanced_disks has a disk that is out of range, or not one for each counter");
+  }
 
   if (delta.has_disk_table()) view.disk_table = std::move(disk_table);
   if (is_complete) view.members.clear();
@@ -202,6 +213,8 @@ Status apply_view_delta(const proto::ClusterViewDelta& delta, ClusterView& view)
   for (const auto& shard : delta.token_shards()) view.token_shards.push_back({shard.server(), shard.epoch()});
   for (const auto& change : delta.changed_disks())
     view.disks[change.disk()] = decode_disk_state(change.state());
+  for (int index = 0; index < delta.advanced_disks_size(); ++index)
+    view.disks[delta.advanced_disks(index)].write_counter = delta.write_counters(index);
   if (!delta.disks().empty()) view.disks.clear();
   for (const auto& disk : delta.disks()) view.disks.push_back(decode_disk_state(disk));
   return absl::OkStatus();

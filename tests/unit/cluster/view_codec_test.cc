@@ -43,6 +43,20 @@ TEST(ViewCodecTest, DeltaHoldsOnlyTheChanges) {
   EXPECT_EQ(view, next);
 }
 
+TEST(ViewCodecTest, WriteCounterTakesAtMostTenBytesOfADelta) {
+  constexpr size_t kDiskCount = 700;
+  ClusterView view = make_view();
+  view.disks.resize(kDiskCount, {.boot_id = UINT64_MAX, .content_id = UINT64_MAX});
+  ClusterView next = view;
+  ++next.epoch;
+  for (uint64_t counter = uint64_t{1} << 40; DiskState & disk : next.disks) disk.write_counter = ++counter;
+  next.disks[5].boot_id = 1;
+  const proto::ClusterViewDelta delta = encode_view_delta(view, next);
+  EXPECT_LE(delta.ByteSizeLong(), 10 * kDiskCount);
+  ASSERT_OK(apply_view_delta(delta, view));
+  EXPECT_EQ(view, next);
+}
+
 TEST(ViewCodecTest, MalformedDeltaLeavesTheViewUnchanged) {
   ClusterView next = make_view();
   ++next.epoch;
@@ -51,6 +65,11 @@ TEST(ViewCodecTest, MalformedDeltaLeavesTheViewUnchanged) {
       [](auto& delta) { delta.set_base_epoch(6); },
       [](auto& delta) { delta.set_epoch(7); },
       [](auto& delta) { delta.add_changed_disks()->set_disk(2); },
+      [](auto& delta) { delta.add_advanced_disks(0); },
+      [](auto& delta) {
+        delta.add_advanced_disks(2);
+        delta.add_write_counters(1);
+      },
       [](auto& delta) { delta.set_next_incarnation(2); },
       [](auto& delta) { delta.mutable_changed_members(0)->set_state(5); },
       [](auto& delta) { delta.mutable_changed_members(0)->set_role(2); },
