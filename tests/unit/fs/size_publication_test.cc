@@ -1041,6 +1041,14 @@ TEST_F(FileSystemFixture, InterleavedStreamsAreFlushedEveryTwoSecondsAndAfterThe
   const uint64_t flush_count = simulator_.get_counter_total("flush_count");
   write_steps(10);
   EXPECT_EQ(simulator_.get_counter_total("flush_count") - flush_count, 2);
+
+  // With 256 members, the interval is twice as long.
+  while (nodes_.size() < 256)
+    nodes_.emplace_back(simulator_.add_process(fmt::format("idle-{}", nodes_.size())));
+  write_steps(4);
+  const uint64_t later_flush_count = simulator_.get_counter_total("flush_count");
+  write_steps(20);
+  EXPECT_EQ(simulator_.get_counter_total("flush_count") - later_flush_count, 2);
   simulator_.run_for(WriteStream::kIdleTimeout);
   EXPECT_TRUE(nodes_[0].get_instance().get_inodes().get(inode)->dirty.is_empty());
 }
