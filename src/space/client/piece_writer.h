@@ -21,6 +21,8 @@ class PieceWriter {
     // The latency of each durable shard, by shard index.
     std::map<size_t, Duration> latencies;
     Event one_shard_remains;
+    // A shard may wait for its allocation or for a new connection, which says nothing about its disk.
+    bool includes_setup = false;
   };
 
   // Returns true if every shard is durable.

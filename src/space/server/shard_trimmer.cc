@@ -7,6 +7,10 @@ namespace {
 
 // Lets the trims of many frees share a commit of the block server.
 constexpr Duration kTrimDelay = 1s;
+// The calls of a round beyond the first few are paced, so that those to 700 disks do not delay reservations.
+// An allocation that needs the sectors sends the trims of its disk at once.
+constexpr size_t kMaxUnpacedCallCount = 64;
+constexpr Duration kPacedTrimInterval = 10ms;
 
 }  // namespace
 
@@ -53,11 +57,13 @@ bool ShardTrimmer::may_have_trims(DiskId disk) const {
 Task<> ShardTrimmer::run_background_flushes() {
   for (;;) {
     bool has_trims = false;
+    size_t call_count = 0;
     for (DiskId disk = 0; disk < view_.disks.size(); ++disk) {
       if (!may_have_trims(disk)) continue;
       has_trims = true;
       if (disks_[disk].mutex.is_idle() && (view_.disks[disk].is_up() || is_removed(disk))) {
         tasks_.spawn(flush_in_background(disk));
+        if (++call_count > kMaxUnpacedCallCount) co_await environment_.runtime.sleep_for(kPacedTrimInterval);
       }
     }
     if (!has_trims) co_await table_.get_trims().get_addition_condition().wait();

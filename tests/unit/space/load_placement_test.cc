@@ -22,6 +22,22 @@ TEST(WeightControllerTest, EqualizesLoadsOfUnevenMachinesDespiteDelayedFeedback)
   EXPECT_NEAR(loads.front().value_or(0), loads.back().value_or(1), 0.05);
 }
 
+TEST(WeightControllerTest, SettlesInALargeClusterWhoseRegionsAreReservedSecondsAhead) {
+  constexpr size_t kDiskCount = 700;
+  constexpr size_t kSlowDiskCount = 70;
+  constexpr size_t kDelayStepCount = 35;
+  WeightController controller({});
+  std::vector<std::optional<double>> loads(kDiskCount, 0.7);
+  std::vector<double> weights(kDelayStepCount, 1);
+  for (size_t step = 0; step < 600; ++step) {
+    // The load of a slow machine is the mean at a weight of 0.4.
+    std::ranges::fill(std::span(loads).first(kSlowDiskCount), 0.3 + weights[step]);
+    controller.update_weights(loads, 100ms);
+    weights.push_back(controller.get_weight(0));
+  }
+  EXPECT_THAT(std::span(weights).last(300), testing::Each(testing::DoubleNear(0.45, 0.1)));
+}
+
 TEST(WeightControllerTest, IgnoresEqualAndLowLoads) {
   WeightController controller({});
   controller.update_weights({0.75, 0.75, std::nullopt}, 1s);
@@ -194,6 +210,43 @@ TEST_F(LoadPlacementTest, ConnectsToTheDisksOfTheNextRegionBeforeItsFirstWrite) 
   }
   EXPECT_EQ(written_regions.size(), 1);
   EXPECT_GT(metrics.get_counter("rpc_connection_attempts"), connection_count);
+}
+
+TEST_F(LoadPlacementTest, DoesNotBlameADiskOfALargeClusterForALateAllocation) {
+  SpaceClusterOptions options = make_grouped_options(72, 72);
+  options.max_data_shards = 8;
+  start_cluster(options);
+  // Disk 0 is idle, so the region uses it.
+  set_cpu_loads(0, 1);
+  SimulatedNetwork& network = cluster->get_simulator().get_network();
+  network.partition(cluster->get_fixture().find_leader()->get_process().get_host(),
+                    cluster->get_fixture().get_block_server(0).get_host());
+  cluster->get_simulator().schedule_after(600ms, [&network] { network.heal_all(); });
+  const TimePoint start_time = cluster->get_simulator().get_time();
+  writes.push_back(cluster->write(0, 512 * kKiB));
+  EXPECT_GT(cluster->get_simulator().get_time() - start_time, 600ms);
+  EXPECT_EQ(cluster->get_count("probe_space_slow_disk_avoided"), 0);
+  cluster->expect_consistent(writes);
+}
+
+TEST_F(LoadPlacementTest, PacedTrimsReachEveryDisk) {
+  SpaceClusterOptions options = make_grouped_options(128, 128);
+  options.disk_size = 8 * kMiB;
+  start_cluster(options);
+  const auto count_disks_with_shards = [&] {
+    size_t disk_count = 0;
+    for (DiskId disk = 0; disk < options.disk_count; ++disk)
+      disk_count += !cluster->list_shards(disk).empty();
+    return disk_count;
+  };
+  while (writes.size() < 24) {
+    writes.push_back(cluster->write(0, 1 * kMiB));
+    cluster->release_all_regions();
+  }
+  ASSERT_EQ(count_disks_with_shards(), options.disk_count);
+  cluster->free(0, writes);
+  cluster->get_simulator().run_for(4s);
+  EXPECT_EQ(count_disks_with_shards(), 0);
 }
 
 TEST_F(LoadPlacementTest, KeepsThePeersOfEachOfManyWriters) {
