@@ -16,7 +16,7 @@ The rate was about 40 GB/s from 24 to 56 s, and 24 to 34 afterwards.
 
 The probe keeps 48 peers, and takes the fastest for each call. GyreFS chose 19 of all disks for each region.
 
-**None of the changes below has been measured on those machines.** The evidence is a model, the simulator and the shaped network.
+**The changes below gained nothing in [a later run on those machines](late-collapse.md).** Their evidence was a model, the simulator and the shaped network.
 
 ## Placement
 
