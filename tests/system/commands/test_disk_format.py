@@ -1,6 +1,8 @@
 """Every version opens the image of each released disk format. Never regenerate one to make this pass."""
 
 import contextlib
+import errno
+import json
 import mmap
 import os
 import random
@@ -11,8 +13,9 @@ import time
 import pytest
 from disk_format_support import (FULL_FORMAT_1_IMAGE_PATH, FULL_FORMAT_1_IMAGE_SHA256, IMAGE_DIRECTORY,
                                  IMAGE_SHA256_BY_VERSION, extract_archive, extract_image)
-from harness import KIB, MIB, make_command, wait_until, zero_file
+from harness import KIB, MIB, make_command, open_descriptor, run_gyrefs, wait_until, zero_file
 from make_format_image import describe_tree, make_contents
+from system_calls import expect_error
 
 pytestmark = pytest.mark.on_device
 # With the root directory, and without the file that was open and unlinked.
@@ -27,6 +30,11 @@ FULL_FORMAT_2_IMAGE_SHA256 = "3df565c5e140fbb830a240458f1d15e0743dc052485c54fe76
 # Filled by caab361 with attributes, file data, and attributes again, the last two until ENOSPC.
 FULL_FORMAT_3_IMAGE_PATH = IMAGE_DIRECTORY / "version-3-full.tar.xz"
 FULL_FORMAT_3_IMAGE_SHA256 = "6685183662d040720a23fd2807dcc2a6776bcaed950a33d2feb0c2e472de9a0c"
+# Written and stopped with SIGTERM by d6dd66b, 8f8e13f, caab361 and d6fd493.
+STOPPED_IMAGE_SHA256_BY_VERSION = {1: "97412db4cf3e53a731e05987173f50711523b51d88a1e5e01101539edd7f3f76",
+                                   2: "0ccb8f730ac0940cdf6133d55407df9fd73192ea4d0d65e04fca6ef6df8210ce",
+                                   3: "9f8ff5f1041f874974ee078661cca081b944e09fc8fe93e95070ed8559f1a9db",
+                                   4: "99baa433b3d767e55bbdd841fb61a264813913b145a8e2fd3e40bad1a79d3580"}
 SECTOR_SIZE = 4 * KIB
 
 
@@ -52,6 +60,31 @@ def test_released_image_is_replayed_and_intact(make_cluster, version, lost_indic
     result = cluster.fsck()
     assert result.returncode == 0, result.stdout + result.stderr
     assert f"\n{INODE_COUNT} inodes" in f"\n{result.stdout}"
+
+
+def load_description(cluster, name):
+    return json.loads((cluster.directory / name).read_text())
+
+
+@pytest.mark.parametrize("version, sha256", STOPPED_IMAGE_SHA256_BY_VERSION.items(),
+                         ids=STOPPED_IMAGE_SHA256_BY_VERSION)
+def test_cleanly_stopped_image_is_intact_and_takes_a_quota_and_a_snapshot(make_cluster, version, sha256):
+    cluster = make_cluster(start=False)
+    extract_archive(cluster, IMAGE_DIRECTORY / f"version-{version}-stopped.tar.xz", sha256)
+    expected_files = load_description(cluster, "expected.json")
+    cluster.up(nodes=2, address_generation=1, flush_interval="100ms")
+    local, remote = cluster.mounts
+    assert describe_tree(local) == expected_files
+
+    run_gyrefs("snapshot", "create", local, "upgrade")
+    # This user owns only the file `extent`.
+    run_gyrefs("quota", "set", local, "--user=1234", f"--bytes={expected_files['extent']['size'] + KIB}")
+    with open_descriptor(remote / "extent", os.O_WRONLY | os.O_APPEND) as descriptor:
+        assert os.write(descriptor, bytes(KIB)) == KIB
+        with expect_error(errno.EDQUOT):
+            os.write(descriptor, bytes(1))
+    subprocess.run(["find", local, "-mindepth", "1", "-delete"], check=True)
+    assert describe_tree(remote / ".snapshots/upgrade") == expected_files
 
 
 def fill_unwritten_sectors(disk_paths, has_valid_trailers):

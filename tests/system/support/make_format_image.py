@@ -2,7 +2,8 @@
 """Makes a disk image for test_disk_format.py with $GYREFS_BINARY. Needs root.
 
 The archive holds the configuration and the disks of a cluster that was killed with SIGKILL, and
-expected.json, which describes a local directory that has received the same operations.
+expected.json, which describes a local directory that has received the same operations. snapshot.json
+describes that directory at the instant of the snapshots.
 """
 
 import argparse
@@ -15,10 +16,13 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import KIB, MIB, Cluster, become_subreaper, open_descriptor
+from buffered_files_support import write_until_buffered
+from harness import KIB, MIB, Cluster, become_subreaper, open_descriptor, run_gyrefs
 
 # Only this modification time is compared, because the others differ between the two directories.
 FIXED_TIME_NS = 1_000_000_000_123_456_789
+PROJECT_BYTE_LIMIT = 256 * KIB
+SYNCED_SIZE = 20 * KIB
 
 
 def make_contents(label, size):
@@ -102,15 +106,48 @@ def make_logged_changes(first_root, second_root, descriptors):
     os.pwrite(open_file(first_root / "extent"), make_contents("dirty-inline", 300), 12_345)
 
 
+def create_feature_files(root, run_command):
+    """Uses the features of disk format 5. `run_command` gets the arguments of `gyrefs`."""
+    project, buffered = root / "project", root / "buffered"
+    project.mkdir()
+    buffered.mkdir()
+    run_command("project", "create", project)
+    run_command("quota", "set", project, "--project", f"--bytes={PROJECT_BYTE_LIMIT}")
+    run_command("quota", "set", root, "--user=1234", "--inodes=1")
+    run_command("policy", "set", buffered, "write_mode=buffered")
+    for path in (project / "changed", project / "removed", buffered / "closed"):
+        path.write_bytes(make_contents(path.name, 64 * KIB))
+    run_command("snapshot", "create", root, "checkpointed")
+
+
+def change_feature_files(root, run_command):
+    run_command("snapshot", "create", root / "project", "logged")
+    (root / "project" / "removed").unlink()
+    with open_descriptor(root / "project" / "changed") as descriptor:
+        os.pwrite(descriptor, make_contents("version", 32 * KIB), 48 * KIB)
+
+
+def buffer_unsynced_write(mount, descriptors):
+    """The crash turns the bytes from SYNCED_SIZE on into a lost range. The file is not in expected.json."""
+    descriptor = descriptors.enter_context(open_descriptor(mount / "buffered" / "unsynced"))
+    os.write(descriptor, make_contents("synced", SYNCED_SIZE))
+    os.fsync(descriptor)
+    write_until_buffered(mount, descriptor)
+
+
 def write_disks(cluster, options):
     # The default stripe of 4 + 2 shards, because the coefficients of the code are part of the format.
     cluster.up(expulsion_timeout=None,
                nodes=2, block_servers=6, managers=1, disk_size="64MiB", page_size="4KiB",
                flush_interval="60s")
     create_checkpointed_files(cluster.mounts[0])
+    if options.uses_features:
+        create_feature_files(cluster.mounts[0], run_gyrefs)
     # The clean shutdown checkpoints these files into pages.
     cluster.down()
     cluster.up()
+    if options.uses_features:
+        change_feature_files(cluster.mounts[0], run_gyrefs)
     if options.clean_stop:
         with contextlib.ExitStack() as descriptors:
             make_logged_changes(*cluster.mounts, descriptors)
@@ -118,32 +155,46 @@ def write_disks(cluster, options):
     # The descriptors fail to close, because their nodes are dead.
     with contextlib.suppress(OSError), contextlib.ExitStack() as descriptors:
         make_logged_changes(*cluster.mounts, descriptors)
+        if options.uses_features:
+            buffer_unsynced_write(cluster.mounts[1], descriptors)
         cluster.kill_all()
     assert cluster.pids == {}, "an operation failed before the processes were killed"
 
 
-def make_image(options, directory):
-    reference_root = directory / "reference"
-    reference_root.mkdir()
-    create_checkpointed_files(reference_root)
+def describe_reference(root, options):
+    """Makes the changes in the local directory `root`, and returns its descriptions by file name."""
+    descriptions = {}
+    create_checkpointed_files(root)
+    if options.uses_features:
+        create_feature_files(root, lambda *_: None)
+        descriptions["snapshot.json"] = describe_tree(root)
+        change_feature_files(root, lambda *_: None)
     with contextlib.ExitStack() as descriptors:
-        make_logged_changes(reference_root, reference_root, descriptors)
+        make_logged_changes(root, root, descriptors)
+    return descriptions | {"expected.json": describe_tree(root)}
 
+
+def make_image(options, directory):
+    (directory / "reference").mkdir()
+    descriptions = describe_reference(directory / "reference", options)
     cluster = Cluster(directory / "cluster")
     try:
         write_disks(cluster, options)
     finally:
         cluster.down()
-    (cluster.directory / "expected.json").write_text(json.dumps(describe_tree(reference_root), indent=1))
-    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file",
-                    options.output_path, "--directory", cluster.directory, "cluster.toml", "expected.json",
-                    "disk"], check=True)
+    for name, description in descriptions.items():
+        (cluster.directory / name).write_text(json.dumps(description, indent=1))
+    subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=xz -9",
+                    "--file", options.output_path, "--directory", cluster.directory,
+                    "cluster.toml", *descriptions, "disk"], check=True)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", type=Path)
     parser.add_argument("--clean-stop", action="store_true", help="end the processes with SIGTERM")
+    parser.add_argument("--no-features", action="store_false", dest="uses_features",
+                        help="omit what disk formats 1 to 4 lack")
     options = parser.parse_args()
     become_subreaper()
     os.umask(0o022)
