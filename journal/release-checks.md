@@ -39,7 +39,7 @@ Of the 45 cases in `tests/system/known_issues`, 40 failed as expected and 5 pass
 |---|---|---|
 | A removed working directory after an expulsion | 4 of 9 | A race |
 | ENOMEM during a shutdown | 2 of 9 | A race |
-| A deferred io_uring read | 9 of 9 | The code that refuses such a read is unchanged, and depends on the kernel. |
+| A deferred io_uring read | 9 of 9 | No fix was made, and why the bug does not show on this kernel was not examined. |
 | A mapping during truncation and growth; exchanges while agents are killed | 1 of 1 each | Random races whose causes are not fixed |
 
 Five rows without a test got a strict expected failure. Two rows left the list: [a failed format](bugs/failed-format-deletes-small-disk-file.md) is fixed, and
