@@ -29,7 +29,7 @@ times, failure groups, clock slew, lone migration and version number of `d6fd493
 | A start with a formerly full disk, and without a current one | **1** | The outdated disk is `unconfirmed`. `d6fd493` started. That is the price of the [stamps](../docs/internals/disk-stamps.md#starts-without-a-leader), and a known issue. | |
 | SQLite in WAL mode; `mpirun` with `TMPDIR` on the mount | **1** | No writable shared mappings, a known issue | |
 | A read-only shared mapping | **1** | It needs `allow_read_only_mappings`, which is off by default. | |
-| `mv` of a file with an ACL | Could not run, then **1** | That binary has no ACLs. | |
+| `mv` of a file with an ACL | Could not run, then **1** | That binary has no ACLs. | 0 with them |
 
 ## Expected failures
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Makes a disk image for test_disk_format.py with $GYREFS_BINARY. Needs root.
+"""Makes a disk image for test_disk_format.py with $GYREFS_BINARY. Needs root and setfacl.
 
 The archive holds the configuration and the disks of a cluster that was killed with SIGKILL, and
 expected.json, which describes a local directory that has received the same operations. snapshot.json
@@ -43,7 +43,7 @@ def describe_file(path):
         del description["link_count"]
     if path.is_file():
         description |= {"size": attributes.st_size, "sha256": hashlib.sha256(path.read_bytes()).hexdigest()}
-    names = (name for name in os.listxattr(path) if name.startswith("user."))
+    names = (name for name in os.listxattr(path) if name.startswith(("user.", "system.posix_acl_")))
     return description | {"extended_attributes": {name: os.getxattr(path, name).hex() for name in names}}
 
 
@@ -115,6 +115,7 @@ def create_feature_files(root, run_command):
     run_command("quota", "set", project, "--project", f"--bytes={PROJECT_BYTE_LIMIT}")
     run_command("quota", "set", root, "--user=1234", "--inodes=1")
     run_command("policy", "set", buffered, "write_mode=buffered")
+    subprocess.run(["setfacl", "--modify", "u:1234:rx,d:g:5678:rw", project], check=True)
     for path in (project / "changed", project / "removed", buffered / "closed"):
         path.write_bytes(make_contents(path.name, 64 * KIB))
     run_command("snapshot", "create", root, "checkpointed")
@@ -123,6 +124,7 @@ def create_feature_files(root, run_command):
 def change_feature_files(root, run_command):
     run_command("snapshot", "create", root / "project", "logged")
     (root / "project" / "removed").unlink()
+    subprocess.run(["setfacl", "--modify", "u:4321:r", root / "project" / "changed"], check=True)
     with open_descriptor(root / "project" / "changed") as descriptor:
         os.pwrite(descriptor, make_contents("version", 32 * KIB), 48 * KIB)
 
