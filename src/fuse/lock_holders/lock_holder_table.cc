@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/sysmacros.h>
 
+#include "base/guard.h"
 #include "fuse/channel/query.h"
 #include "runtime/linux/clocks.h"
 
@@ -62,7 +63,7 @@ bool LockHolderTable::adopt_holder(const LockHolder& holder) {
   const Result<size_t> slot_index = file_.add_holder(holder);
   entries_[owner_id] = {.holder = holder,
                         .slot_index = slot_index.ok() ? std::optional(*slot_index) : std::nullopt};
-  monitor_.add_lock(owner_id, holder, /*is_adopted=*/true);
+  if (GYREFS_GUARD(adopted_lock_stop)) monitor_.add_lock(owner_id, holder, /*is_adopted=*/true);
   return slot_index.ok();
 }
 
@@ -136,9 +137,10 @@ Task<Status> LockHolderTable::admit_request(const Request& request) {
   if ((unconfirmed_owner_ids_.empty() && !monitor_.is_mount_stopped()) || is_served_by_stopped_mount(request))
     co_return Status();
   if (monitor_.is_mount_stopped()) co_await monitor_.wait_for_search(request.deadline);
-  if (!monitor_.is_mount_stopped() && !co_await wait_for_reclaims(request.deadline))
+  if (GYREFS_GUARD(reclaim_before_request) && !monitor_.is_mount_stopped() &&
+      !co_await wait_for_reclaims(request.deadline))
     co_return make_error(EIO, "the locks of the mount were not reclaimed in time after an expulsion");
-  if (!monitor_.is_mount_stopped()) co_return Status();
+  if (!monitor_.is_mount_stopped() || !GYREFS_GUARD(lost_lock_stop)) co_return Status();
   environment_.count_event("lost_lock_refusal_count");
   co_return calls_.refuse_call(
       request, EIO, "the mount has lost a file lock, and fails all calls until its holder releases it");
@@ -151,7 +153,7 @@ Task<Status> LockHolderTable::confirm_locks(uint64_t owner_id, TimePoint deadlin
 }
 
 Status LockHolderTable::bind_to_session(Request& request) const {
-  if (!unconfirmed_owner_ids_.empty() || monitor_.is_mount_stopped())
+  if (GYREFS_GUARD(lost_lock_change) && (!unconfirmed_owner_ids_.empty() || monitor_.is_mount_stopped()))
     return make_error(EIO, "the node was expelled during the request, and had file locks");
   request.lock_session = entries_.empty() ? kNoIncarnation : node_.get_session();
   return {};

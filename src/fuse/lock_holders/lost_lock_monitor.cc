@@ -7,6 +7,8 @@
 #include <csignal>
 #include <set>
 
+#include "base/guard.h"
+
 namespace gyrefs::fuse {
 namespace {
 
@@ -105,7 +107,7 @@ void LostLockMonitor::apply_search_result(const std::map<uint64_t, LockHolder>& 
                                      ? previous->second
                                      : SignalledProcess{process, 0, now + kHolderKillDelay});
   };
-  std::ranges::for_each(result.survivors, add_target);
+  if (GYREFS_GUARD(signalled_process_stop)) std::ranges::for_each(result.survivors, add_target);
   for (const auto& [key, holder] : searched_locks) {
     // After a release during the search, the mount may have served a process that has opened the file since.
     const auto entry = locks_.find(key);
@@ -113,7 +115,8 @@ void LostLockMonitor::apply_search_result(const std::map<uint64_t, LockHolder>& 
     LostLock& lock = entry->second;
     if (const auto found = result.locks.find(key); found != result.locks.end()) {
       lock.first_holder = found->second.first_holder;
-      if (now >= lock.termination_time) std::ranges::for_each(found->second.targets, add_target);
+      if (GYREFS_GUARD(lost_lock_termination) && now >= lock.termination_time)
+        std::ranges::for_each(found->second.targets, add_target);
     } else if (lock.is_adopted) {
       handle_release_(key);
     }
@@ -123,8 +126,10 @@ void LostLockMonitor::apply_search_result(const std::map<uint64_t, LockHolder>& 
 Task<> LostLockMonitor::send_due_signals() {
   const TimePoint now = environment_.runtime.get_time();
   // A process that keeps forking must not postpone the SIGKILL of its children.
-  const bool is_kill_due = std::ranges::any_of(
-      signalled_processes_, [now](const auto& entry) { return now >= entry.second.kill_time; });
+  const bool is_kill_due =
+      GYREFS_GUARD(lost_lock_kill) && std::ranges::any_of(signalled_processes_, [now](const auto& entry) {
+        return now >= entry.second.kill_time;
+      });
   const int signal_number = is_kill_due ? SIGKILL : SIGTERM;
   std::vector<FoundProcess> processes;
   for (auto& [identity, signalled] : signalled_processes_) {

@@ -44,8 +44,8 @@ BlockingThreadPool::BlockingThreadPool(const Environment& environment, size_t)
 BlockingThreadPool::~BlockingThreadPool() = default;
 
 Task<bool> BlockingThreadPool::run_function(QueueId queue_id, Function function, TimePoint) {
-  // The other queues inspect the thread of a request, which does not exist.
-  if (queue_id < kFirstMountSearchQueue) co_return false;
+  // The other queues inspect threads.
+  if (queue_id < kFirstMountSearchQueue && !fake_kernel->runs_inspections) co_return false;
   const std::atomic<bool> is_cancelled = false;
   function(is_cancelled);
   co_await state_->runtime.sleep_for(fake_kernel->search_delay);

@@ -30,6 +30,8 @@ class FakeKernel final : public KernelInterface {
   Task<bool> may_wait_for_page(fuse_in_header, NodeId) override { co_return false; }
   Task<bool> is_in_page_fault(fuse_in_header) override { co_return false; }
 
+  // False if the inspected threads do not exist, so that each inspection times out.
+  bool runs_inspections = false;
   // The path of the only nested mount.
   std::string mount_path;
   // The time from the read of mount_path until the end of a mount search.
