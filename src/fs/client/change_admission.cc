@@ -47,15 +47,18 @@ Task<Status> ChangeAdmission::admit_write(InodeReference inode, CheckedMode chec
 }
 
 Task<Status> ChangeAdmission::admit_change(const LockedInode& inode, PendingChange change) {
-  GYREFS_CHECK_INVARIANT(I14, inode.lock != nullptr);
-  co_await check_changes({&change, 1}, inode.record.mode());
+  co_await admit_changes(inode, {&change, 1});
   co_return change.status;
+}
+
+Task<> ChangeAdmission::admit_changes(const LockedInode& inode, std::span<PendingChange> changes) {
+  GYREFS_CHECK_INVARIANT(I14, inode.lock != nullptr);
+  return check_changes(changes, inode.record.mode());
 }
 
 Task<Status> ChangeAdmission::admit_size_changes(LockedInode& inode, std::span<PendingChange> changes,
                                                  LockFunction lock_inode) {
-  GYREFS_CHECK_INVARIANT(I14, inode.lock != nullptr);
-  co_await check_changes(changes, inode.record.mode());
+  co_await admit_changes(inode, changes);
   if (std::ranges::none_of(changes, &PendingChange::is_late)) co_return Status();
   // The report can wait for the replay of a dead node, which needs the inode lock.
   const InodeId id = inode.get_id();

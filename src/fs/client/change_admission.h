@@ -49,6 +49,8 @@ class ChangeAdmission {
   // For a change that the metanode applies to the locked `inode`, and that cannot extend a file. Returns
   // PendingChange::status.
   Task<Status> admit_change(const LockedInode& inode, PendingChange change = {});
+  // The same for several `changes`, which get their results. Their senders are asked concurrently.
+  Task<> admit_changes(const LockedInode& inode, std::span<PendingChange> changes);
   // The same for `changes` that can extend the file, which get their results. The caller also holds the write
   // pin. If a call is late, this unlocks `inode` and replaces it by the result of `lock_inode`, which is the
   // only source of an error.

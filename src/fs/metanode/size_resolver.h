@@ -38,7 +38,18 @@ class SizeResolver {
     std::shared_ptr<SizeState> state;
   };
 
-  Task<Result<LockedInode>> lock_for_report(const proto::ReportWritesRequest& request);
+  // A report with commits_time.
+  struct TimeReport {
+    Incarnation caller = kNoIncarnation;
+    const proto::ReportWritesRequest* request = nullptr;
+    Result<proto::ReportWritesReply> reply{};
+  };
+
+  // `generation` is the highest one that the senders have seen.
+  Task<Result<LockedInode>> lock_for_report(InodeId id, uint64_t generation);
+  proto::ReportWritesReply add_report(const LockedInode& inode, const proto::ReportWritesRequest& request,
+                                      Incarnation caller);
+  Task<Status> commit_time_reports(InodeId id, const Batcher<TimeReport, InodeId>::Batch& reports);
   Task<Result<Query>> run_query(InodeId id, bool needs_times);
   Task<Status> run_round(InodeId id, const Batcher<Query, InodeId>::Batch& queries);
   std::optional<uint64_t> find_size_without_recall(const LockedInode& inode) const;
@@ -55,6 +66,7 @@ class SizeResolver {
   SizeAnnouncer& announcer_;
   ChangeAdmission& admission_;
   Batcher<Query, InodeId> batcher_;
+  Batcher<TimeReport, InodeId> time_report_batcher_;
 };
 
 }  // namespace gyrefs::fs

@@ -320,6 +320,34 @@ TEST_F(SizePublicationTest, WriteFromASlowerClockChangesTheTime) {
   EXPECT_EQ(get_attributes(watcher_).modification_time, after.modification_time);
 }
 
+TEST_F(SizePublicationTest, ManyWritesThatAStatHasOvertakenShareTheirRoundTrips) {
+  constexpr size_t kWriterCount = 60;
+  constexpr Duration kRoundTripTime = 10ms;
+  second_writer_.get_process().set_wall_clock_offset(1h);
+  start_writers();
+  std::vector<TestNode*> writers;
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    writers.push_back(&nodes_.emplace_back(simulator_.add_process(fmt::format("writer-{}", index))));
+    writers.back()->write(inode_, 1000 + index, "a");
+  }
+  second_writer_.get_process().set_wall_clock_offset(2h);
+  second_writer_.write(inode_, 0, "b");
+  const Attributes before = get_attributes(watcher_);
+  network_.get_options().minimum_latency = network_.get_options().maximum_latency = kRoundTripTime / 2;
+  const uint64_t initial_count = simulator_.get_counter_total("request_confirmation_count");
+  std::vector<std::shared_ptr<std::optional<Status>>> results(kWriterCount);
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    results[index] =
+        writers[index]->start([index, file = writers[index]->get_handle(inode_)](FileSystem& fs) {
+          return fs.write(file, 1000 + index, Buffer::copy_from("c"));
+        });
+  }
+  simulator_.run_for(15 * kRoundTripTime);
+  for (const auto& result : results) EXPECT_EQ(*result, Status());
+  EXPECT_GT(simulator_.get_counter_total("request_confirmation_count"), initial_count + kWriterCount / 2);
+  EXPECT_GT(get_attributes(watcher_).modification_time, before.modification_time);
+}
+
 TEST_F(SizePublicationTest, ReplayedWriteFromASlowerClockReplacesAnExplicitTimeWithANewOne) {
   second_writer_.get_process().set_wall_clock_offset(1h);
   second_writer_.write(inode_, 0, "b");
