@@ -7,6 +7,8 @@ namespace gyrefs::space {
 namespace {
 
 constexpr size_t kListStepCount = 1024;
+// A new leader reads the pages of this many regions at a time.
+constexpr size_t kPrefetchedRegionCount = 128;
 
 TablePrefix get_index_prefix(RegionIndex index) {
   constexpr std::array kPrefixes{TablePrefix::kRegion, TablePrefix::kOpenIndex, TablePrefix::kNarrowedIndex,
@@ -224,14 +226,20 @@ Task<Status> RegionTable::build_indexes() {
 Task<Status> RegionTable::visit_regions(RegionIndex index, RegionId after,
                                         std::function<void(const RegionHandle&)> visit) {
   for (;;) {
-    CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids, co_await list_regions(index, after, kListStepCount));
+    CO_ASSIGN_OR_RETURN(const std::vector<RegionId> ids,
+                        co_await list_regions(index, after, kPrefetchedRegionCount));
+    std::vector<std::string> prefixes;
+    prefixes.reserve(ids.size());
+    for (const RegionId id : ids) prefixes.push_back(make_table_key(TablePrefix::kRegion, {id}));
+    if (!ids.empty() && GYREFS_GUARD(open_region_prefetch))
+      co_await object_.prefetch_entries(std::move(prefixes));
     for (const RegionId id : ids) {
       CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await load_region(id));
       if (region == nullptr || (index == RegionIndex::kOpen && !region->is_open()))
         co_return record_damage(make_malformed_entry_error(make_table_key(get_index_prefix(index), {id})));
       visit(region);
     }
-    if (ids.size() < kListStepCount) co_return Status();
+    if (ids.size() < kPrefetchedRegionCount) co_return Status();
     after = ids.back();
   }
 }

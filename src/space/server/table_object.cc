@@ -47,6 +47,13 @@ Task<Result<std::vector<storage::ObjectEntry>>> TableObject::scan(std::string be
   co_return co_await read_entries(std::move(begin), std::move(end), max_count);
 }
 
+Task<> TableObject::prefetch_entries(std::vector<std::string> prefixes) {
+  const Mutex::Permit permit = co_await object_.lock();
+  std::string end = make_table_end_key(prefixes.back());
+  // The read of the entries reports an unreadable page.
+  (co_await object_.prefetch_scans(std::move(prefixes), std::move(end))).IgnoreError();
+}
+
 Task<Status> TableObject::visit_entries(std::string prefix, EntryVisitor visit) {
   const std::string end = make_table_end_key(prefix);
   for (size_t max_count = kFirstStepEntryCount;; max_count = kStepEntryCount) {

@@ -29,6 +29,8 @@ class TableObject {
 
   // Returns up to `max_count` entries with begin <= key < end, after the earlier changes.
   Task<Result<std::vector<storage::ObjectEntry>>> scan(std::string begin, std::string end, size_t max_count);
+  // Reads the pages with the first entries of each of the ascending `prefixes` into the cache, concurrently.
+  Task<> prefetch_entries(std::vector<std::string> prefixes);
   // Visits the entries whose key starts with `prefix`, in steps of bounded duration. It may miss changes that
   // no transaction includes yet.
   Task<Status> visit_entries(std::string prefix, EntryVisitor visit);

@@ -20,13 +20,14 @@ constexpr Incarnation kOwner = 1000;
 class TableCluster {
  public:
   // `initial_entries` become a table without indexes, as disk format 1 has it.
-  explicit TableCluster(uint64_t seed = 1, std::map<std::string, std::string> initial_entries = {})
+  explicit TableCluster(uint64_t seed = 1, std::map<std::string, std::string> initial_entries = {},
+                        uint64_t page_cache_size = 32 * kKiB)
       : initial_entries_(std::move(initial_entries)),
         cluster_({.seed = seed,
                   .disk_count = 8,
                   .disk_size = 256 * kMiB,
                   .node_count = 1,
-                  .page_cache_size = 32 * kKiB,
+                  .page_cache_size = page_cache_size,
                   .run_leader = std::bind_front(&TableCluster::run_leader, this)}) {}
 
   Simulator& get_simulator() { return cluster_.get_simulator(); }
@@ -352,6 +353,30 @@ TEST(RegionTableTest, NewLeaderReadsOnlyAFewPagesOfALargeTable) {
   cluster.get_table();
   // The table has about 700 pages, and 20 of its regions are open.
   EXPECT_LT(cluster.get_cluster().get_count("page_read_count") - read_count, 100);
+}
+
+TEST(RegionTableTest, NewLeaderReadsTheOpenRegionsConcurrently) {
+  constexpr Duration kRoundTripTime = 10ms;
+  TableCluster cluster(1, {}, 16 * kMiB);
+  EXPECT_OK(cluster.run([](RegionTable& table) -> Task<Status> {
+    for (int index = 0; index < 12000; ++index) {
+      const RegionHandle region = table.create_region(make_layout(4, 2), kOwner, false);
+      if (index % 20 != 0) table.close_region(region);
+      if (index % 100 == 99) CO_RETURN_IF_ERROR(co_await table.commit());
+    }
+    co_return Status();
+  }));
+  // The first successor replays the log, so the second one spends its time on the open regions.
+  cluster.replace_leader();
+  cluster.get_table();
+  NetworkOptions& options = cluster.get_simulator().get_network().get_options();
+  options.minimum_latency = options.maximum_latency = kRoundTripTime / 2;
+  cluster.replace_leader();
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  const uint64_t read_count = cluster.get_cluster().get_count("page_read_count");
+  EXPECT_THAT(cluster.get_table().get_regions_of(kOwner), testing::SizeIs(600));
+  const uint64_t page_count = cluster.get_cluster().get_count("page_read_count") - read_count;
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, kRoundTripTime * page_count / 3);
 }
 
 }  // namespace
