@@ -3,6 +3,7 @@
 
 #include "file_system_fixture.h"
 #include "fsck/fsck.h"
+#include "simulation/snapshot_commands.h"
 #include "simulator/seeds.h"
 #include "storage/page_id.h"
 
@@ -109,6 +110,36 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
         move_or_remove_random_file(node);
       } else {
         change_random_file(node);
+      }
+      if (takes_snapshots_ && index % 50 == 25) take_snapshot(node);
+    }
+  }
+
+  void take_snapshot(TestNode& node) {
+    const std::string name = fmt::format("snapshot-{}", snapshot_names_.size());
+    ASSERT_OK(node.run([=](FileSystem& fs) { return create_snapshot(fs, kRootInode, name); }));
+    snapshot_names_.push_back(name);
+    for (const auto& [id, file] : files_) {
+      if (file.is_directory || file.directory == 0) continue;
+      std::string path;
+      for (InodeId ancestor = id; ancestor != kRootInode; ancestor = files_.at(ancestor).directory)
+        path.insert(0, "/" + files_.at(ancestor).name);
+      snapshot_contents_[fmt::format(".snapshots/{}{}", name, path)] = file.versions.back();
+    }
+  }
+
+  void check_snapshots(TestNode& node) {
+    for (const auto& [path, contents] : snapshot_contents_) {
+      const Result<InodeId> id =
+          node.run([path = path](FileSystem& fs) { return resolve_path(fs, kRootInode, path); });
+      const Result<std::string> data = id.ok() ? node.try_to_read(*id) : id.status();
+      if (data.ok()) {
+        EXPECT_TRUE(*data == contents || may_be_outdated_) << path << " has wrong bytes";
+      } else {
+        // A lost metadata log makes no directory suspect.
+        const bool may_lack_entry = kind_ == DamageKind::kLogs && has_error(data, ENOENT);
+        EXPECT_TRUE(has_error(data, EIO) || may_lack_entry || may_be_outdated_)
+            << path << ": " << data.status();
       }
     }
   }
@@ -269,6 +300,7 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
   std::map<std::string, InodeId> check_files(TestNode& node) {
     std::map<std::string, InodeId> paths;
     list_files(node, kRootInode, "", paths);
+    check_snapshots(node);
     readable_ids_.clear();
     for (const auto& [path, id] : paths) {
       if (!files_.contains(id)) continue;
@@ -348,6 +380,8 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void run_scenario();
+
   Simulator simulator_{GetParam()};
   const DamageKind kind_ = static_cast<DamageKind>(GetParam() % 5);
   // The nodes stay mounted. After a wipe, the repair expels them.
@@ -361,9 +395,13 @@ class RandomDamageTest : public testing::TestWithParam<uint64_t> {
   std::set<InodeId> readable_ids_;
   // A repair has said that files may lack changes.
   bool may_be_outdated_ = false;
+  bool takes_snapshots_ = false;
+  std::vector<std::string> snapshot_names_;
+  // By the path from the root.
+  std::map<std::string, std::string> snapshot_contents_;
 };
 
-TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
+void RandomDamageTest::run_scenario() {
   run_workload(150);
   unmount_nodes();
   run_workload(simulator_.get_random_below(60));
@@ -403,16 +441,30 @@ TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) {
   const std::map<std::string, InodeId> paths = check_files(node);
   expect_undamaged_files_readable(true);
   for (const fsck::DamagedFile& file : report.damaged_files) {
+    if (file.kind == fsck::DamagedFile::Kind::kLostInSnapshot) continue;
     EXPECT_FALSE(readable_ids_.contains(paths.at(file.path)) && !may_be_outdated_) << file.path;
     check_damaged_file(node, paths.at(file.path), file);
   }
   for (const auto& [path, id] : paths) EXPECT_OK(node.try_to_read(id, {0, kMiB})) << path;
   expect_new_file_works(node);
   remove_tree(node, kRootInode);
+  check_snapshots(node);
+  for (const std::string& name : snapshot_names_)
+    EXPECT_OK(node.run([=](FileSystem& fs) { return delete_snapshot(fs, name); }));
+  const cluster::ClusterView& view = node.get_instance().get_context().membership.get_view();
+  if (takes_snapshots_)
+    EXPECT_TRUE(simulator_.run_until([&] { return view.snapshots.entries.empty(); }, 1min));
   unmount_nodes();
   const fsck::FsckReport last_report = expect_clean_fsck(false);
   EXPECT_EQ(last_report.inode_count, 1);
   EXPECT_EQ(last_report.region_count, 0);
+}
+
+TEST_P(RandomDamageTest, ReadsAreRightOrFailAndRepairEndsClean) { run_scenario(); }
+
+TEST_P(RandomDamageTest, ReadsOfSnapshotsAreRightOrFailAndRepairEndsClean) {
+  takes_snapshots_ = true;
+  run_scenario();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, testing::ValuesIn(list_seeds(1, 15)),
