@@ -11,6 +11,8 @@ namespace {
 
 // Each investigation has two, and costs every member four probes.
 constexpr size_t kMaxSuspectCount = 8;
+// The two ends of a link lapse in turn in this many verdicts. Further ones would delay the joins of both.
+constexpr size_t kMaxAlternatingVerdictCount = 4;
 
 }  // namespace
 
@@ -88,6 +90,23 @@ std::set<Incarnation> ReportArbiter::find_smaller_side(const LinkSurvey& survey,
   return is_smaller && GYREFS_GUARD(partition_side) ? side : std::set<Incarnation>();
 }
 
+// A node that has resumed repeats its call, and needs the other end again. The lapse of that end moves its
+// metanode roles, usually to a third node that both reach.
+bool ReportArbiter::record_link_verdict(Incarnation victim, Incarnation other_end) {
+  const Member& member = view_.members.at(victim);
+  const Member& other_member = view_.members.at(other_end);
+  if (member.expulsion_timeout == 0s || other_member.expulsion_timeout == 0s) return false;
+  const TimePoint now = environment_.runtime.get_time();
+  std::erase_if(link_verdicts_, [now](const auto& entry) { return entry.second.expiry_time < now; });
+  LinkVerdicts& verdicts = link_verdicts_[std::minmax(member.session_id, other_member.session_id)];
+  const bool is_reversed = ++verdicts.count <= kMaxAlternatingVerdictCount &&
+                           verdicts.last_victim_session_id == member.session_id &&
+                           GYREFS_GUARD(link_verdict_alternation);
+  verdicts.last_victim_session_id = (is_reversed ? other_member : member).session_id;
+  verdicts.expiry_time = now + environment_.config.operation_timeout;
+  return is_reversed;
+}
+
 Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   Runtime& runtime = environment_.runtime;
   const TimePoint end_time = runtime.get_time() + timing_.silence_threshold * 4 / 3;
@@ -108,9 +127,11 @@ Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
     return std::tuple(survey.count_links(incarnation), incarnation == view_.leader,
                       leases_.get_members().at(incarnation).role == MemberRole::kNode, -int64_t{incarnation});
   };
-  const Incarnation victim = get_rank(peer) < get_rank(reporter) ? peer : reporter;
+  Incarnation victim = get_rank(peer) < get_rank(reporter) ? peer : reporter;
+  Incarnation other_end = victim == peer ? reporter : peer;
+  if (survey.count_links(reporter) == survey.count_links(peer) && record_link_verdict(victim, other_end))
+    std::swap(victim, other_end);
   // The other end counts as renewing for silence_threshold after its death, and then its expulsion suffices.
-  const Incarnation other_end = victim == peer ? reporter : peer;
   if (!(co_await probe_member(rpc_, view_, other_end, {}, timing_.probe_timeout)).ok())
     co_await runtime.sleep_for(timing_.silence_threshold * 4 / 3);
   end_investigation();

@@ -36,6 +36,16 @@ class ReportArbiter {
   void record_cluster_health();
 
  private:
+  // The recent verdicts on the link between two nodes.
+  struct LinkVerdicts {
+    size_t count = 0;
+    uint64_t last_victim_session_id = 0;
+    TimePoint expiry_time;
+  };
+
+  // Records a verdict against `victim` on its link to `other_end`, which has as many working links. Returns
+  // true if `other_end` should lapse instead.
+  bool record_link_verdict(Incarnation victim, Incarnation other_end);
   Task<> investigate_link(Incarnation reporter, Incarnation peer);
   // Returns the nodes that are connected to `member`. Empty for a manager.
   std::set<Incarnation> find_side(const LinkSurvey& survey, Incarnation member) const;
@@ -54,6 +64,8 @@ class ReportArbiter {
   std::set<Incarnation> suspects_;
   // The last renewal with is_waiting_for_kernel of each member, if it is within watcher_timeout.
   std::map<Incarnation, TimePoint> kernel_wait_times_;
+  // By the two Member::session_id values, in ascending order.
+  std::map<std::pair<uint64_t, uint64_t>, LinkVerdicts> link_verdicts_;
   TimePoint last_impairment_time_;
   // The last time at which no member was being recovered.
   TimePoint recovery_start_time_;

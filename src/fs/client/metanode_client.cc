@@ -2,6 +2,12 @@
 
 namespace gyrefs::fs {
 
+Task<> yield_metanode_role(const NodeContext& context, TimePoint failure_time) {
+  const Duration lease_duration = context.config.lease_duration;
+  if (context.runtime.get_time() > failure_time + lease_duration * 5 / 4 && GYREFS_GUARD(broken_link_role))
+    co_await context.runtime.sleep_for(lease_duration / 8);
+}
+
 Task<> sample_metanode_clock(const NodeContext& context, CachedInode& inode) {
   if (inode.metanode == kNoIncarnation || !context.is_active(inode.metanode))
     inode.metanode = co_await context.tokens.locate_metanode(inode.id);

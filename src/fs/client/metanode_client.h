@@ -7,6 +7,11 @@
 
 namespace gyrefs::fs {
 
+// Precedes the search for the successor of a metanode that has ended, and to which connections have failed
+// since `failure_time`. If it has outlasted a lease since, only the link was broken, so the role should go to
+// a third node, which its next incarnation can reach.
+Task<> yield_metanode_role(const NodeContext& context, TimePoint failure_time);
+
 // Sends `request` to the metanode of `inode`, which may be this node, and repeats it through handoffs and
 // failovers until a metanode answers. `prepare_attempt(request, is_in_doubt)` runs before each attempt.
 template <typename Reply, typename Request, typename Prepare>
@@ -18,6 +23,7 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
   remote_wait->is_metanode_call = true;
   bool is_in_doubt = false;
   Backoff backoff(context.runtime, kRedirectRetry);
+  std::optional<TimePoint> connection_failure_time;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     // A call to an incarnation that has ended fails only after a retry delay.
     if (inode.metanode == kNoIncarnation || !context.is_active(inode.metanode))
@@ -39,6 +45,12 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
                                                             : "probe_metanode_call_in_doubt");
     if (inode.metanode == metanode) inode.metanode = kNoIncarnation;
     if (!is_first_attempt) co_await backoff.wait_for_retry();
+    if (error != ClusterError::kUnreachable) continue;
+    if (context.is_active(metanode)) {
+      connection_failure_time = connection_failure_time.value_or(context.runtime.get_time());
+    } else if (connection_failure_time) {
+      co_await yield_metanode_role(context, *std::exchange(connection_failure_time, std::nullopt));
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/metanode/inode_owner.h"
+#include "fs/metanode/link_monitor.h"
 #include "proto/role.pb.h"
 
 namespace gyrefs::fs {
@@ -52,6 +53,7 @@ class RoleBalancer {
   NodeContext context_;
   InodeCache& inodes_;
   InodeOwner& owner_;
+  LinkMonitor link_{context_};
   // Of the current review interval. A window starts with a remote request.
   Windows windows_;
   bool is_reviewing_ = false;

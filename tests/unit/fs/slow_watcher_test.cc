@@ -105,6 +105,30 @@ TEST_F(SlowWatcherTest, SlowLinkDelaysTheOtherRanksOnlyAtFirst) {
   EXPECT_GE(measure_rate_share(limit_link), kMinRateShare);
 }
 
+TEST_F(SlowWatcherTest, RoleLeavesAMetanodeWhoseLinkFlaps) {
+  // The detection takes two outages, and the node then stalls the others for 2 s as a watcher.
+  flap_link(metanode_, 1s, 5);
+  EXPECT_GE(measure_rate_share([&] { flap_link(metanode_, 1s, 5); }), kMinRateShare);
+  EXPECT_EQ(simulator_.get_counter_total("metanode_move_count"), 1);
+}
+
+TEST_F(SlowWatcherTest, RoleStaysBesideAFlappingLeader) {
+  SimulatedProcess& leader = get_leader();
+  for (int index = 0; index < 4; ++index) {
+    network_.isolate(leader.get_host());
+    simulator_.run_for(1s);
+    network_.heal_all();
+    simulator_.run_for(1s);
+  }
+  EXPECT_EQ(simulator_.get_counter_total("metanode_link_outage_count"), 0);
+}
+
+TEST_F(SlowWatcherTest, BrokenLinkToTheMetanodeFailsNoCall) {
+  network_.partition(slow_node_.get_host(), metanode_.get_host());
+  simulator_.run_for(70s);
+  EXPECT_EQ(simulator_.get_counter_total("committed_lapse_count"), 2);
+}
+
 TEST_F(SlowWatcherTest, FlappingLinkOfTheMetanodeSuspendsNoSize) {
   flap_link(metanode_, 1s, 4);
   EXPECT_EQ(simulator_.get_counter_total("slow_watcher_marker_count"), 0);
