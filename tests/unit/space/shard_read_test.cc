@@ -78,6 +78,28 @@ TEST(ShardReadTest, BudgetLimitsHedgingWhenAllDisksAreLate) {
   EXPECT_LT(cluster.get_count("served_read_bytes"), 56 * kMiB);
 }
 
+TEST(ShardReadTest, FirstReadOfEquallyLateDisksDoesNotHedge) {
+  SpaceCluster cluster(make_grouped_options(24, 24));
+  const StoredData stored = cluster.write(0, 4 * kMiB);
+  for (DiskId disk = 0; disk < 24; ++disk)
+    cluster.get_fixture().get_disk(disk).get_options() = {.minimum_latency = 200ms, .maximum_latency = 300ms};
+  EXPECT_GE(measure_read(cluster, stored), 200ms);
+  EXPECT_EQ(cluster.get_count("probe_space_read_hedged"), 0);
+}
+
+TEST(ShardReadTest, HedgesAroundAHungDiskOnceTheLateDisksHaveReplied) {
+  SpaceCluster cluster(make_grouped_options(24, 24));
+  const StoredData stored = cluster.write(0, 4 * kMiB);
+  const RegionLayout layout = cluster.load_table().regions.at(stored.extents.front().region).layout;
+  for (const Shard& shard : layout.shards) {
+    cluster.get_fixture().get_disk(shard.disk).get_options() = {.minimum_latency = 100ms,
+                                                                .maximum_latency = 100ms};
+  }
+  cluster.get_fixture().get_disk(layout.shards.front().disk).set_hung(true);
+  EXPECT_LT(measure_read(cluster, stored), 400ms);
+  EXPECT_EQ(cluster.get_count("probe_space_read_hedged"), 1);
+}
+
 TEST(ShardReadTest, ExhaustedBudgetOnlyDelaysTheHedgeOfAHungDisk) {
   SpaceCluster cluster({.disk_size = 128 * kMiB});
   std::vector<Task<Status>> reads;
