@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/range.h"
@@ -18,16 +19,16 @@ struct ReadAheadPlan {
 // Predicts the next reads through one handle. It affects only performance. See docs/internals/reads.md.
 class AccessPattern {
  public:
-  // The plan ends at `file_size`, and repeats nothing of earlier plans while the pattern lasts.
-  ReadAheadPlan plan_read_ahead(Range range, uint64_t file_size, uint64_t max_window_size, TimePoint now);
+  // The plan ends at `end_offset`, and repeats nothing of earlier plans while the pattern lasts.
+  ReadAheadPlan plan_read_ahead(Range range, uint64_t end_offset, uint64_t max_window_size, TimePoint now);
   Range get_last_range() const { return last_range_; }
   // Returns true if the last read was sequential or strided.
   bool is_regular() const { return window_size_ > 0; }
 
  private:
   void grow_window(uint64_t read_size, uint64_t max_window_size);
-  ReadAheadPlan plan_sequential_reads(Range range, uint64_t file_size);
-  ReadAheadPlan plan_strided_reads(Range range, uint64_t file_size);
+  ReadAheadPlan plan_sequential_reads(Range range, uint64_t end_offset);
+  ReadAheadPlan plan_strided_reads(Range range, uint64_t end_offset);
 
   Range last_range_;
   uint64_t stride_ = 0;
@@ -36,6 +37,17 @@ class AccessPattern {
   double recent_bytes_ = 0;
   uint64_t window_size_ = 0;
   uint64_t prefetched_end_ = 0;
+};
+
+// The offsets at which a node has begun long sequential runs in one file. Ranks that read consecutive parts
+// of the file each end where the next one began, so a read-ahead beyond that offset would be wasted.
+class SequentialRuns {
+ public:
+  // Returns the first start of another run at or after run.end, or kInfinity.
+  uint64_t record_run(Range run);
+
+ private:
+  std::set<uint64_t> start_offsets_;
 };
 
 }  // namespace gyrefs::fs

@@ -35,6 +35,10 @@ struct ReadAheadState {
   uint64_t long_skip_count = 0;
   // The bytes of the last reads, if each began at the end of the previous one.
   Range sequential_run;
+  // Shared with the other handles of the file, from this one's first run of two reads on.
+  std::shared_ptr<SequentialRuns> sequential_runs;
+  // The read-ahead ends here.
+  uint64_t end_offset = kInfinity;
 };
 
 // Reads file contents. A token is pinned only while the mappings are looked up: extents are immutable, so the

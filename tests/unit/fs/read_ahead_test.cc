@@ -135,6 +135,29 @@ TEST_F(ReadAheadTest, SmallSequentialReadsBesideWritersShareTokenRequestsAndSeeE
   EXPECT_LT(count_requests() - initial_request_count, kReadCount / 8);
 }
 
+TEST_F(ReadAheadTest, EndsWhereAnotherHandleBeganUntilTheReaderPassesThatOffset) {
+  constexpr uint64_t kBoundary = 5 * kMiB;
+  constexpr uint64_t kFileSize = 18 * kMiB;
+  for (uint64_t offset = 0; offset < kFileSize; offset += kMiB)
+    nodes_[0].write(inode_, offset, std::string(kMiB, 'a'));
+  close_writers();
+  const auto count_fetched_mib = [&](FileHandle file, Range range) {
+    const uint64_t initial_size = simulator_.get_counter_total("disk_read_bytes");
+    for (uint64_t offset = range.begin; offset < range.end; offset += kMiB) {
+      EXPECT_OK(nodes_[2].run([&](FileSystem& fs) { return fs.read(file, offset, kMiB); }));
+      simulator_.run_for(50ms);
+    }
+    return (simulator_.get_counter_total("disk_read_bytes") - initial_size) / kMiB;
+  };
+  const FileHandle second_file =
+      nodes_[2].run([&](FileSystem& fs) { return fs.open(inode_, OpenMode::kReadable); }).value();
+  // The cache keeps only the last 8 MiB of this run.
+  EXPECT_EQ(count_fetched_mib(second_file, {kBoundary, kFileSize}), 13);
+  const FileHandle first_file = nodes_[2].get_handle(inode_);
+  EXPECT_EQ(count_fetched_mib(first_file, {0, kBoundary}), 5);
+  EXPECT_GT(count_fetched_mib(first_file, {kBoundary, kBoundary + kMiB}), 1);
+}
+
 TEST(AccessPatternTest, WindowFollowsTheRateOfTheReader) {
   for (const auto& [interval, expected_size] : {std::pair(200ms, 4 * kMiB), std::pair(1ms, 32 * kMiB)}) {
     AccessPattern pattern;
