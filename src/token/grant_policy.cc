@@ -43,6 +43,10 @@ void GrantPolicy::record_conflict(TokenMode mode, TimePoint now) {
   if (mode == TokenMode::kWrite) written_until_ = contended_until_;
 }
 
+bool GrantPolicy::expects_conflict(TokenMode mode, TimePoint now) const {
+  return now < (mode == TokenMode::kWrite ? contended_until_ : written_until_);
+}
+
 Range GrantPolicy::round_request(Range required) const {
   if (!is_classic_) return required;
   const uint64_t last_block = (required.end - 1) / kClassicBlockSize;
@@ -51,7 +55,7 @@ Range GrantPolicy::round_request(Range required) const {
 }
 
 bool GrantPolicy::should_widen_grant(TokenMode mode, TimePoint now) const {
-  return is_classic_ || now >= (mode == TokenMode::kWrite ? contended_until_ : written_until_);
+  return is_classic_ || !expects_conflict(mode, now);
 }
 
 Range GrantPolicy::select_revoke_range(Range required, TokenMode retained_mode, GrantHistory& holder) const {

@@ -29,6 +29,8 @@ class GrantPolicy {
   void record_end_of_writes() { written_until_ = TimePoint::min(); }
   // True from a conflict until the file is quiet.
   bool is_contended(TimePoint now) const { return now < contended_until_; }
+  // True while a grant in `mode` that exceeds the need of its holder would probably be revoked soon.
+  bool expects_conflict(TokenMode mode, TimePoint now) const;
 
   Range round_request(Range required) const;
   // True if a grant in `mode` extends as far as conflicts allow.

@@ -155,7 +155,8 @@ void TokenQueue::examine_waiter(Waiter& waiter) {
   // kIfUnpinned does not wait for a request that waits for pins. It waits for another kIfUnpinned request,
   // which may fail because of a pin that this waiter's node has dropped since.
   const bool is_denied =
-      (policy == AcquirePolicy::kIfUncontended && (earlier != nullptr || conflict || is_contended())) ||
+      (policy == AcquirePolicy::kIfUncontended &&
+       (earlier != nullptr || conflict || policy_.expects_conflict(waiter.request.mode, get_time()))) ||
       (policy == AcquirePolicy::kIfUnpinned && earlier != nullptr && earlier->request.policy != policy);
   if (is_denied) {
     deny_request(waiter);

@@ -119,6 +119,18 @@ TEST(GrantPolicyTest, GrantsWidenAgainWhenFileIsQuiet) {
             (Range{forecast.file_size, kInfinity}));
 }
 
+TEST(GrantPolicyTest, UncontendedReadSucceedsOnceTheLastWriterHasReleased) {
+  ForecastPattern forecast;
+  forecast.write_steps(2);
+  TokenClient& tokens = forecast.get_node(kMonitor).tokens;
+  for (size_t node = 0; node < kWriterCount; ++node) {
+    EXPECT_FALSE(forecast.run(kMonitor, tokens.acquire_if_uncontended(kDataKey, kRead)));
+    forecast.run(node, forecast.get_node(node).tokens.release(kDataKey));
+    forecast.simulator.run_for(100ms);
+  }
+  EXPECT_TRUE(forecast.run(kMonitor, tokens.acquire_if_uncontended(kDataKey, kRead)));
+}
+
 TEST(GrantPolicyTest, ReadGrantsWidenOnceTheLastWriterHasReleased) {
   ForecastPattern forecast;
   forecast.write_steps(2);
