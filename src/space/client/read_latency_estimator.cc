@@ -30,8 +30,8 @@ double ReadLatencyEstimator::estimate_ratio(DiskId disk) const {
 
 void ReadLatencyEstimator::refresh_shared_ratios(uint64_t size) {
   constexpr uint64_t kMinReadSize = 256 * kKiB;
-  // The leader gets at most about 1,500 requests a second.
-  const Duration interval = std::max<Duration>(200ms, 700us * static_cast<int64_t>(view_.members.size()));
+  // The leader gets at most about 500 requests a second.
+  const Duration interval = std::max<Duration>(200ms, 2ms * static_cast<int64_t>(view_.members.size()));
   const Duration min_age = unreported_ratios_.empty() ? kSharedRatioLifetime / 2 : interval;
   if (size < kMinReadSize || exchange_time_ > environment_.runtime.get_time() - min_age) return;
   exchange_time_ = TimePoint::max();
