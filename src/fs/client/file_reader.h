@@ -62,7 +62,7 @@ class FileReader {
   Task<> prefetch_next_write(InodeReference inode, MappingSearch search,
                              std::shared_ptr<ReadAheadState> state);
   Task<> prefetch_pending_ranges(InodeReference inode, std::shared_ptr<ReadAheadState> state);
-  void prefetch_layouts(const CachedInode& inode, uint64_t offset, ReadAheadState& state);
+  void prefetch_layouts(const CachedInode& inode, uint64_t offset, uint64_t distance, ReadAheadState& state);
   Task<std::vector<Mapping>> predict_mappings(InodeReference inode, Range range, ReadAheadState& state);
 
   NodeContext context_;

@@ -18,7 +18,7 @@ Range add_margin(Range range, uint64_t margin) {
 
 MappingFetch MappingWindow::plan_fetch(Range gap, const MappingSet& cached_mappings,
                                        uint64_t long_skip_count) {
-  if (mean_distance_ == 0) return {{gap.begin, kInfinity}, kProbeMappingCount};
+  if (mean_distance_ == 0) return plan_first_fetch(gap);
   // One reply has both margins, so it reaches the gap. If it does not, it lowers mean_distance_.
   const auto get_max_margin = [&](uint32_t mapping_count) { return estimate_span(mapping_count) / 5 * 2; };
   const Range neighborhood = add_margin(gap, margin_ + 1);
@@ -32,6 +32,15 @@ MappingFetch MappingWindow::plan_fetch(Range gap, const MappingSet& cached_mappi
   Range range = add_margin(gap, std::min(margin_, get_max_margin(max_count)));
   range.begin = cached_mappings.get_gaps({range.begin, gap.begin + 1}).back().begin;
   return {{range.begin, is_strided ? range.end : kInfinity}, max_count};
+}
+
+// A large read is taken to have about one mapping, so that one request serves the adjacent ranks too. If that
+// is wrong, the reply corrects mean_distance_.
+MappingFetch MappingWindow::plan_first_fetch(Range gap) {
+  constexpr uint32_t kMarginMappingCount = 64;
+  if (gap.get_length() < kMinLargeReadSize) return {{gap.begin, kInfinity}, kProbeMappingCount};
+  mean_distance_ = std::min(gap.get_length(), kMaxMeanDistance);
+  return {{add_margin(gap, estimate_span(kMarginMappingCount)).begin, kInfinity}, kMaxMapReplyCount};
 }
 
 void MappingWindow::record_full_reply(uint64_t length, uint32_t mapping_count) {

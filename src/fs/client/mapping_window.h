@@ -9,6 +9,9 @@
 
 namespace gyrefs::fs {
 
+// The first read of at least this size fetches the mappings and the layouts of further reads.
+constexpr uint64_t kMinLargeReadSize = 1 * kMiB;
+
 struct MappingFetch {
   Range range;
   uint32_t max_count = 0;
@@ -39,10 +42,11 @@ class MappingWindow {
   WaitOperation wait_for_fetch_end() { return finished_fetch_.wait(); }
 
  private:
+  MappingFetch plan_first_fetch(Range gap);
   uint64_t estimate_span(uint32_t mapping_count) const;
   Range predict_reply_range(Range gap, const MappingFetch& fetch) const;
 
-  // File bytes for each mapping in the last full reply, or 0.
+  // File bytes for each mapping in the last full reply. Before that, an estimate or 0.
   uint64_t mean_distance_ = 0;
   // Bytes on each side of a gap. It grows while gaps are near other readers' mappings, and shrinks otherwise.
   uint64_t margin_ = 0;

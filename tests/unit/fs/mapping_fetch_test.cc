@@ -108,6 +108,31 @@ TEST_F(MappingFetchTest, NewMetanodeReadsThePagesOfWaitingRequestsTogether) {
   EXPECT_LT(duration, 6 * single_read_duration);
 }
 
+TEST_F(MappingFetchTest, FirstLargeReadFetchesTheMappingsOfTheRanksOnBothSides) {
+  const InodeId inode = nodes_[0].create_file("large");
+  for (uint64_t index = 0; index < 100; ++index) nodes_[0].write(inode, index * kMiB, get_contents(index));
+  nodes_[0].shut_down();
+  const uint64_t initial_count = simulator_.get_counter_total("mapping_fetch_count");
+  for (const uint64_t index : {40, 0, 20, 60}) {
+    const FileHandle file =
+        nodes_[1].run([&](FileSystem& fs) { return fs.open(inode, OpenMode::kReadable); }).value();
+    const auto data = nodes_[1].run([&](FileSystem& fs) { return fs.read(file, index * kMiB, kMiB); });
+    EXPECT_TRUE(concatenate_buffers(data.value()).get_view() ==
+                get_contents(index) + std::string(kMiB - 1, '\0'));
+  }
+  EXPECT_EQ(simulator_.get_counter_total("mapping_fetch_count"), initial_count + 1);
+}
+
+TEST_F(MappingFetchTest, FirstLargeReadBehindDenseMappingsNeedsOneMoreFetch) {
+  nodes_[0].write(inode_, 2 * kMiB, "x");
+  nodes_[0].shut_down();
+  const uint64_t initial_count = simulator_.get_counter_total("mapping_fetch_count");
+  const FileHandle file = nodes_[1].get_handle(inode_);
+  const auto data = nodes_[1].run([&](FileSystem& fs) { return fs.read(file, kMiB + 1, kMiB); });
+  EXPECT_TRUE(concatenate_buffers(data.value()).get_view() == std::string(kMiB - 1, '\0') + "x");
+  EXPECT_EQ(simulator_.get_counter_total("mapping_fetch_count"), initial_count + 2);
+}
+
 TEST(MappingWindowTest, MarginVanishesWithoutNeighbors) {
   MappingWindow window;
   window.record_full_reply(256'000, 256);
