@@ -131,6 +131,11 @@ struct Config {
   // descriptors then read through the page cache: a read can see a part of a write, and slows later appends.
   // Turn it on for nodes whose programs map finished files. See journal/shared-mappings.md.
   bool allow_read_only_mappings = false;
+  // The kernel caches attributes and names under this node's tokens, which saves most requests of a path and
+  // of `stat`. Off because the kernel's timeouts stop while a virtual machine is paused or a machine is
+  // suspended, and it can then give outdated results. Turn it on where neither happens. See
+  // journal/kernel-cache.md.
+  bool use_kernel_cache = false;
   // Cleared by the mount option noatime. No key of the file sets it.
   bool updates_access_times = true;
   // A node stops watching a file that grows frequently, so that O_RDWR writers wait for no size announcement

@@ -74,6 +74,7 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"append_relay_threshold"},
     {"append_group_size"},
     {"use_direct_io"},
+    {"use_kernel_cache"},
     {"max_clock_skew"},
     {"use_size_marker"},
     {"allow_read_only_mappings"},

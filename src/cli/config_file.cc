@@ -52,6 +52,7 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_integer("append_group_size", config.append_group_size, {2, 10'000});
   reader.read_boolean("use_direct_io", config.use_direct_io);
   reader.read_duration("max_clock_skew", config.max_clock_skew, {1ms, 24h});
+  reader.read_boolean("use_kernel_cache", config.use_kernel_cache);
   reader.read_boolean("use_size_marker", config.use_size_marker);
   reader.read_boolean("allow_read_only_mappings", config.allow_read_only_mappings);
   reader.read_choice("token_policy", config.token_policy, {"adaptive", "classic"});

@@ -63,6 +63,10 @@ void Node::record_access(InodeId inode) {
     instance_->get_access_recorder().record_access(inode);
 }
 
+CacheExporter* Node::find_cache_exporter() const {
+  return instance_ == nullptr ? nullptr : &instance_->get_cache_exporter();
+}
+
 Task<Status> Node::release_lock(token::FileLock lock, TimePoint deadline) {
   if (is_shut_down_ || deadline == TimePoint::max())
     co_return co_await call(deadline, &FileSystem::release_lock, lock);

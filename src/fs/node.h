@@ -16,6 +16,7 @@ class LeaseListener;
 
 namespace gyrefs::fs {
 
+class CacheExporter;
 class NodeInstance;
 struct SessionState;
 
@@ -44,6 +45,8 @@ class Node {
   Task<> wait_until_ready();
   // Called after a read of `inode`. Updates its access time in the background if that is outdated.
   void record_access(InodeId inode);
+  // Returns null while no incarnation serves calls. The result is valid until the next suspension.
+  CacheExporter* find_cache_exporter() const;
   // Hands over every role, and leaves the cluster. Bounded in time. Later operations fail with EIO.
   // Those that it interrupts fail at their deadlines, because this node does not learn of its own recovery.
   Task<> shut_down();

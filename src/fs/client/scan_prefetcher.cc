@@ -1,7 +1,5 @@
 #include "fs/client/scan_prefetcher.h"
 
-#include <sys/stat.h>
-
 namespace gyrefs::fs {
 namespace {
 
@@ -10,9 +8,6 @@ constexpr size_t kMaxNameCount = 16384;
 // The prefetches are up to this many names ahead, and start when half of them are used.
 constexpr size_t kWindowSize = 64;
 constexpr size_t kMaxPrefetchCount = 4 * kWindowSize;
-// The tokens of a larger file are left to its writers until it has been unchanged for kIdleFileAge.
-constexpr uint64_t kMaxSmallFileSize = kMiB;
-constexpr Duration kIdleFileAge = 60s;
 
 }  // namespace
 
@@ -85,14 +80,7 @@ Task<Status> ScanPrefetcher::cache_attributes(InodeId directory, std::string nam
   const InodeReference inode = inodes_.get(entry.inode());
   inode->record_entry(directory, name, entry.type());
   CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(inode->id, true));
-  if (inode->attributes.record || !inode->attributes.is_stable) co_return Status();
-  if (S_ISREG(record.mode())) {
-    if (record.size() > kMaxSmallFileSize &&
-        record.change_time() + kIdleFileAge.count() > context_.runtime.get_wall_time())
-      co_return Status();
-    // MetadataReader revokes no data token, and the last writer keeps its own until it evicts the inode.
-    co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kData), token::TokenMode::kRead);
-  }
+  if (!co_await metadata_.prepare_caching(inode, record)) co_return Status();
   co_return (co_await metadata_.get_attributes(inode->id)).status();
 }
 

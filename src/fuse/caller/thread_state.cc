@@ -90,7 +90,13 @@ const CompletedLookup* ThreadState::find_rename_source(const Location& target) c
   return adjacent_lookup_count > 1 ? &previous_lookup : nullptr;
 }
 
+std::shared_ptr<Event> ThreadState::get_next_request_event() {
+  if (next_request == nullptr) next_request = std::make_shared<Event>();
+  return next_request;
+}
+
 void ThreadState::record_lookup(CompletedLookup lookup) {
+  lookup.time = retry.get_request_time();
   // A retry that finds no source ends without a RENAME.
   if (lookup.result == 0 && find_rename_source(lookup.location) == nullptr && retry.has_move_permit())
     retry.end_call();
@@ -107,6 +113,9 @@ void ThreadState::begin_request(Request& request, TimePoint now) {
   entry_lookups.reset();
   request.follows_capability_check = capability_check == request.header.nodeid;
   capability_check = request.is_capability_check() ? request.header.nodeid : 0;
+  if (next_request != nullptr) std::exchange(next_request, nullptr)->set();
+  previous_request_time = retry.get_request_time();
+  has_hidden_rename_source &= request.has_opcode(FUSE_LOOKUP);
   retry.begin_request(request.header.opcode, now);
   follows_lookup = adjacent_lookup_count > 0;
   if (!request.has_opcode(FUSE_LOOKUP)) adjacent_lookup_count = 0;

@@ -63,6 +63,8 @@ struct CompletedLookup {
   Location location;
   // 0 after a failure.
   NodeId result = 0;
+  // The arrival of the request.
+  TimePoint time = TimePoint::min();
 };
 
 // What the previous requests of one application thread say about its next one.
@@ -74,9 +76,12 @@ struct ThreadState {
   // Precedes a reply with ESTALE.
   void record_stale_reply(const Request& request, TimePoint now);
   // Returns the preceding LOOKUP of a name other than `target` if no other request lies between, or null.
-  // Only rename looks up two names without a permission check between them.
+  // Only rename looks up two names without a permission check between them, but see
+  // KernelNode::may_hide_permission_check.
   const CompletedLookup* find_rename_source(const Location& target) const;
   void record_lookup(CompletedLookup lookup);
+  // Returns an event that is set at the thread's next request, by which time it has applied this reply.
+  std::shared_ptr<Event> get_next_request_event();
 
   CallState call;
   CallRetry retry;
@@ -90,6 +95,10 @@ struct ThreadState {
   bool follows_lookup = false;
   // These two were the lookups of one rename.
   bool was_rename_target = false;
+  // The current lookups get ESTALE, because they may be for a rename whose source the kernel had cached.
+  bool has_hidden_rename_source = false;
+  TimePoint previous_request_time;
+  std::shared_ptr<Event> next_request;
   // From NodeTable::advance_sequence, at the last GETATTR.
   uint64_t path_step_sequence = 0;
   // Held after a failed lookup of a directory's entry.

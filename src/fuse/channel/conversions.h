@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <span>
 
 #include "fs/file_system.h"
@@ -15,6 +16,13 @@ fuse_entry_out encode_entry(uint64_t node_id, const fs::Attributes& attributes);
 std::string encode_directory_entries(std::span<const fs::DirectoryEntry> entries, size_t max_size);
 fuse_lk_out encode_lock(const std::optional<token::FileLock>& lock);
 
+// The first buffer of `reply` holds a `Structure`.
+template <typename Structure>
+Structure decode_reply(const BufferList& reply) {
+  Structure structure{};
+  std::memcpy(&structure, reply.front().data(), sizeof(structure));
+  return structure;
+}
 // `reply` holds the result of encode_entry.
 uint64_t decode_entry_node_id(const BufferList& reply);
 fs::AttributeChanges decode_attribute_changes(const fuse_setattr_in& input);

@@ -45,6 +45,7 @@ class RequestServer {
   const HandlerContext& context_;
   std::shared_ptr<Device> device_;
   SharedState& state_ = *device_->get_shared_state();
+  MetadataCache* const metadata_cache_ = context_.entries.find_metadata_cache();
   LockRequests locks_{context_};
   FileReopener reopener_{context_};
   AclFetchServer acl_fetches_{context_, *device_};

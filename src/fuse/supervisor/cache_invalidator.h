@@ -8,9 +8,9 @@
 
 namespace gyrefs::fuse {
 
-// Drops the pages of all registered node ids, and sets their cached size to kSizeMarker, without waiting for
-// the daemon. A node id that has had a short page gets the marker only after the splice barrier. No method
-// blocks.
+// Drops the attributes and the pages of all registered node ids, and sets their cached size to kSizeMarker,
+// without waiting for the daemon. A node id that has had a short page gets the marker only after the splice
+// barrier. No method blocks.
 //
 // An invalidation waits for each locked page, so it runs in a thread, and omits the pages of the READs that
 // await a lease check. If the thread blocks nevertheless, the READs in its way are failed, or a new thread

@@ -118,6 +118,12 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   void record_short_page(uint64_t node_id, InodeId inode);
   std::vector<RegisteredNode> list_nodes() const;
 
+  // Records that the kernel may have attributes of `node_id` with a timeout. Returns false if the table is
+  // full. The daemon's event loop only.
+  bool try_to_register_attributes(uint64_t node_id);
+  void unregister_attributes(uint64_t node_id);
+  std::vector<uint64_t> list_nodes_with_attributes() const;
+
   // Called before the node ids are listed, and after each of them has got kSizeMarker.
   void count_marker_step();
   // lseek(SEEK_END) returns the cached size after the reply to its GETATTR, so that reply and the write of
@@ -166,6 +172,8 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // The other members are private to the daemon.
   absl::flat_hash_map<uint64_t, size_t> node_indexes_;
   std::vector<size_t> free_node_indexes_;
+  absl::flat_hash_map<uint64_t, size_t> attribute_indexes_;
+  std::vector<size_t> free_attribute_indexes_;
   std::vector<size_t> free_request_indexes_;
   uint64_t known_marker_step_count_ = 0;
   std::vector<uint64_t> unregistered_marked_nodes_;
