@@ -63,7 +63,7 @@ void write_notification(int descriptor, const Notification& notification,
 
 // Drops the cached attributes, and waits for no page or inode lock. Returns false if the kernel lacks
 // `node_id`.
-bool invalidate_attributes(int descriptor, uint64_t node_id);
+bool write_attribute_invalidation(int descriptor, uint64_t node_id);
 
 // Gives the calling thread a private descriptor table with only the standard streams, `retained_descriptors`
 // and `device_descriptor`, which becomes a clone of the device if the kernel allows that. If the process is

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
+#include "base/guard.h"
+#include "base/timeouts.h"
 #include "fs/client/cache_exporter.h"
 #include "fuse/channel/conversions.h"
 #include "runtime/combinators.h"
@@ -36,10 +38,16 @@ void encode_timeout(Duration timeout, uint64_t& seconds, uint32_t& nanoseconds) 
 }  // namespace
 
 MetadataCache::MetadataCache(const Environment& environment, fs::Node& node, NodeTable& nodes,
-                             const OpenFileTable& files, KernelInterface& kernel, Device& device)
-    : environment_(environment), node_(node), nodes_(nodes), files_(files), kernel_(kernel), device_(device) {
-  if (device.get_minor_version() >= kMinEntryProtocolVersion)
-    environment.metrics.get_counter("kernel_entry_grant_count");
+                             const OpenFileTable& files, KernelInterface& kernel, SharedState& shared_state,
+                             uint32_t protocol_minor_version)
+    : environment_(environment),
+      node_(node),
+      nodes_(nodes),
+      files_(files),
+      kernel_(kernel),
+      shared_state_(shared_state),
+      can_grant_entries_(protocol_minor_version >= kMinEntryProtocolVersion) {
+  if (can_grant_entries_) environment.metrics.get_counter("kernel_entry_grant_count");
 }
 
 void MetadataCache::prepare_reply(const Request& request, Reply& reply) {
@@ -53,7 +61,9 @@ void MetadataCache::prepare_reply(const Request& request, Reply& reply) {
   if (request.has_opcode(FUSE_LOOKUP)) {
     auto entry = decode_reply<fuse_entry_out>(*reply);
     add_entry_timeouts(request, entry);
-    reply = make_reply(entry);
+    // The supervisor cannot invalidate an inode that this reply creates after a pause of the daemon.
+    reply = GYREFS_GUARD(kernel_shared_reply) ? shared_state_.share_entry_reply(entry) : make_reply(entry);
+    if (!has_lease()) shared_state_.clear_entry_timeouts();
     return;
   }
   auto output = decode_reply<fuse_attr_out>(*reply);
@@ -71,7 +81,9 @@ void MetadataCache::add_entry_timeouts(const Request& request, fuse_entry_out& e
   if (state == nullptr) return;
   // The kernel may not have the inode yet, so an invalidation would not reach it (confirm_inode).
   const auto released = std::make_shared<Event>();
-  if (!node_.find_cache_exporter()->try_to_delay_changes(node->attributes.inode, released)) return;
+  if (GYREFS_GUARD(kernel_inode_pin) &&
+      !node_.find_cache_exporter()->try_to_delay_changes(node->attributes.inode, released))
+    return;
   const Duration timeout = grant_attributes(request, node, *state);
   if (timeout > 0s) {
     encode_timeout(timeout, entry.attr_valid, entry.attr_valid_nsec);
@@ -105,8 +117,9 @@ MetadataCache::ObservedInode* MetadataCache::observe_inode(const KernelNode& nod
                           !node.needs_new_id() && !node.has_unapplied_link_removal();
   const fuse_attr expected = encode_attributes(*cached).attr;
   const bool is_quiet = now >= suspension_end_ && now - kQuietDuration >= state.change_time;
-  return is_settled && is_quiet && get_structure_bytes(attributes) == get_structure_bytes(expected) ? &state
-                                                                                                    : nullptr;
+  const bool is_current = get_structure_bytes(attributes) == get_structure_bytes(expected) ||
+                          !GYREFS_GUARD(kernel_reply_comparison);
+  return is_settled && is_quiet && is_current ? &state : nullptr;
 }
 
 Duration MetadataCache::grant_attributes(const Request& request, const NodeReference& node,
@@ -114,7 +127,8 @@ Duration MetadataCache::grant_attributes(const Request& request, const NodeRefer
   const InodeId inode = node->attributes.inode;
   const bool is_directory = S_ISDIR(node->attributes.mode);
   // KernelCache corrects the size of an open file, and relies on its requests.
-  if (is_directory ? has_outdated_entries(inode) || has_unfinished_move(*node) : files_.is_open(inode))
+  if (is_directory ? has_outdated_entries(inode) || has_unfinished_move(*node)
+                   : GYREFS_GUARD(kernel_open_file) && files_.is_open(inode))
     return 0s;
   if (state.granted_node != node) {
     revoke_attributes(inode);
@@ -125,7 +139,8 @@ Duration MetadataCache::grant_attributes(const Request& request, const NodeRefer
   // This follows the registration, so the supervisor drops a reply that is sent after the end of the lease.
   const TimePoint end = shared_state_.get_lease_end();
   const TimePoint now = environment_.runtime.get_time();
-  if (end <= now + kTickMargin) return 0s;
+  // The thread of a LOOKUP gets as much time to create the inode as the supervisor gets to invalidate it.
+  if (end <= now + kTickMargin + LeaseTiming(environment_.config).cache_margin) return 0s;
   if (is_directory)
     node->cached_step_sequence =
         request.has_opcode(FUSE_GETATTR) ? request.thread->path_step_sequence : nodes_.advance_sequence();
@@ -136,8 +151,7 @@ Duration MetadataCache::grant_attributes(const Request& request, const NodeRefer
 Duration MetadataCache::grant_entry(const Request& request, KernelNode& node) {
   const TimePoint now = environment_.runtime.get_time();
   if (now - kMaxLookupInterval > std::exchange(node.last_lookup_time, now)) node.recent_lookup_count = 0;
-  if (++node.recent_lookup_count < kMinLookupCount || now < entry_suspension_end_ ||
-      device_.get_minor_version() < kMinEntryProtocolVersion)
+  if (++node.recent_lookup_count < kMinLookupCount || now < entry_suspension_end_ || !can_grant_entries_)
     return 0s;
   const std::string name = request.get_string();
   const InodeId inode = node.attributes.inode;
@@ -176,7 +190,7 @@ void MetadataCache::revoke_attributes(InodeId inode) {
   const auto entry = inodes_.find(inode);
   if (entry == inodes_.end() || entry->second.granted_node == nullptr) return;
   const NodeReference node = std::exchange(entry->second.granted_node, nullptr);
-  invalidate_attributes(device_.get_descriptor(), node->id);
+  kernel_.invalidate_attributes(node->id);
   shared_state_.unregister_attributes(node->id);
   node->attribute_grant_end = environment_.runtime.get_time();
 }
@@ -192,9 +206,11 @@ void MetadataCache::handle_change(InodeId inode) {
   if (entry == inodes_.end()) return;
   entry->second.unchanged_time = TimePoint::max();
   entry->second.use_time = entry->second.change_time = environment_.runtime.get_time();
-  revoke_attributes(inode);
+  if (GYREFS_GUARD(kernel_attribute_revocation)) revoke_attributes(inode);
   for (EntryGrant& grant : entry_grants_) {
-    if (grant.is_outdated || (grant.directory != inode && grant.inode != inode)) continue;
+    const bool is_affected =
+        grant.directory == inode || (GYREFS_GUARD(kernel_entry_inode) && grant.inode == inode);
+    if (grant.is_outdated || !is_affected) continue;
     grant.is_outdated = true;
     ++outdated_entry_count_;
     revoke_attributes(grant.directory);
@@ -202,7 +218,8 @@ void MetadataCache::handle_change(InodeId inode) {
 }
 
 bool MetadataCache::has_outdated_entries(InodeId directory) const {
-  return outdated_entry_count_ > 0 && std::ranges::any_of(entry_grants_, [&](const EntryGrant& grant) {
+  return GYREFS_GUARD(kernel_entry_wait) && outdated_entry_count_ > 0 &&
+         std::ranges::any_of(entry_grants_, [&](const EntryGrant& grant) {
            return grant.is_outdated && grant.directory == directory;
          });
 }
@@ -224,7 +241,8 @@ Task<Status> MetadataCache::expire_entry(InodeId directory, const std::string& n
   const auto is_match = [&](const EntryGrant& grant) {
     return grant.directory == directory && grant.name == name;
   };
-  if (std::ranges::none_of(entry_grants_, is_match)) co_return Status();
+  if (!GYREFS_GUARD(kernel_rename_expiry) || std::ranges::none_of(entry_grants_, is_match))
+    co_return Status();
   co_return co_await wait_for_outdated_entries(directory, deadline);
 }
 
@@ -249,9 +267,9 @@ Task<> MetadataCache::confirm_inode(NodeReference node, std::shared_ptr<Event> n
   Runtime& runtime = environment_.runtime;
   const absl::Cleanup release_changes = [&] { released->set(); };
   const bool is_applied = co_await next_request->wait_until(runtime.get_time() + kNextRequestTimeout);
-  if (is_applied && node->attribute_grant_end == TimePoint::max()) co_return;
+  if (is_applied && node->attribute_grant_end == TimePoint::max() && has_lease()) co_return;
   // Unlike /proc, an invalidation shows at once whether the kernel has the inode.
-  while (!invalidate_attributes(device_.get_descriptor(), node->id) && node->lookup_count > 0)
+  while (!kernel_.invalidate_attributes(node->id) && node->lookup_count > 0)
     co_await runtime.sleep_for(kNextRequestTimeout);
   node->attribute_grant_end = std::max(node->attribute_grant_end, runtime.get_time());
 }
@@ -260,7 +278,8 @@ Task<> MetadataCache::confirm_inode(NodeReference node, std::shared_ptr<Event> n
 Task<> MetadataCache::run_entry_expiry(std::list<EntryGrant>::iterator grant, fuse_in_header header,
                                        std::shared_ptr<Event> next_request) {
   Runtime& runtime = environment_.runtime;
-  if (!co_await next_request->wait_until(runtime.get_time() + kNextRequestTimeout)) {
+  if (!co_await next_request->wait_until(runtime.get_time() + kNextRequestTimeout) &&
+      GYREFS_GUARD(kernel_entry_application)) {
     Event applied;
     TaskGroup inspection(runtime);
     inspection.spawn(set_event_after(next_request->wait(), &applied));

@@ -5,7 +5,6 @@
 #include "fs/node.h"
 #include "fuse/cache/kernel_cache.h"
 #include "fuse/caller/thread_state.h"
-#include "fuse/channel/device.h"
 #include "fuse/open_file_table.h"
 
 namespace gyrefs::fuse {
@@ -15,7 +14,7 @@ namespace gyrefs::fuse {
 class MetadataCache {
  public:
   MetadataCache(const Environment& environment, fs::Node& node, NodeTable& nodes, const OpenFileTable& files,
-                KernelInterface& kernel, Device& device);
+                KernelInterface& kernel, SharedState& shared_state, uint32_t protocol_minor_version);
 
   // Adds the timeouts that are safe to `reply`, which the caller sends without a suspension.
   void prepare_reply(const Request& request, Reply& reply);
@@ -58,6 +57,7 @@ class MetadataCache {
   // Returns the timeout for the entry that the LOOKUP `request` has found, or 0.
   Duration grant_entry(const Request& request, KernelNode& node);
   void add_entry_timeouts(const Request& request, fuse_entry_out& entry);
+  bool has_lease() const { return environment_.runtime.get_time() < shared_state_.get_lease_end(); }
   bool has_unfinished_move(const KernelNode& directory) const;
   // Revokes all attributes, and grants nothing for a while. The kernel then sends every request of a call.
   void suspend_grants();
@@ -75,8 +75,8 @@ class MetadataCache {
   NodeTable& nodes_;
   const OpenFileTable& files_;
   KernelInterface& kernel_;
-  Device& device_;
-  SharedState& shared_state_ = *device_.get_shared_state();
+  SharedState& shared_state_;
+  const bool can_grant_entries_;
   absl::flat_hash_map<InodeId, ObservedInode> inodes_;
   std::list<EntryGrant> entry_grants_;
   Condition entry_expired_;

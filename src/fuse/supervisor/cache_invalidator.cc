@@ -77,7 +77,9 @@ void CacheInvalidator::Pass::mark_nodes_with_short_pages(int descriptor, SharedS
 void CacheInvalidator::start(TimePoint now, Duration margin) {
   failure_time_ = std::max(now, state_->get_earliest_marker_time()) + margin / 2;
   guaranteed_omission_count_ = std::min(kGuaranteedOmissionCount, margin / 4 / kPollInterval);
-  for (const uint64_t node_id : state_->list_nodes_with_attributes()) invalidate_attributes(device_, node_id);
+  state_->clear_entry_timeouts();
+  for (const uint64_t node_id : state_->list_nodes_with_attributes())
+    write_attribute_invalidation(device_, node_id);
   state_->count_marker_step();
   start_pass(state_->list_nodes(), 0);
 }

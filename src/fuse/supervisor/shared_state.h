@@ -123,6 +123,10 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   bool try_to_register_attributes(uint64_t node_id);
   void unregister_attributes(uint64_t node_id);
   std::vector<uint64_t> list_nodes_with_attributes() const;
+  // Returns a reply that refers to the only shared copy of `entry`, so that clear_entry_timeouts affects it
+  // until it is sent. The daemon's event loop only.
+  Reply share_entry_reply(const fuse_entry_out& entry);
+  void clear_entry_timeouts();
 
   // Called before the node ids are listed, and after each of them has got kSizeMarker.
   void count_marker_step();

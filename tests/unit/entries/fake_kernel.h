@@ -6,7 +6,7 @@ namespace gyrefs::fuse {
 
 // The kernel, the agent and the mount table of one node, under the control of a test. The definitions of
 // KernelAgent and read_mount_namespaces in this program use the only instance.
-class FakeKernel final : public KernelInterface {
+class FakeKernel : public KernelInterface {
  public:
   static constexpr uint32_t kAgentProcessId = 100;
   static constexpr const char* kDevice = "fake:device";
@@ -15,6 +15,7 @@ class FakeKernel final : public KernelInterface {
   ~FakeKernel() override;
 
   Task<> send_notification(Notification) override { co_return; }
+  bool invalidate_attributes(NodeId) override { return false; }
   Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId) override {
     if (operation == AgentOperation::kWaitForInodeLock) co_await rename_applied.wait();
     co_return make_error(EPERM);

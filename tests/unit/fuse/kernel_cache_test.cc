@@ -39,6 +39,7 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
     if (dropped_reply_count_-- <= 0) cached_ = {.mode = node_->attributes.mode, .size = size};
     co_return cached_;
   }
+  bool invalidate_attributes(NodeId) override { return true; }
   bool can_drop_attribute_replies() const override { return true; }
   bool is_agent_request(const Request& request) const override { return request.is_from_agent; }
   Task<> wait_for_readers(InodeId) override {
