@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+import daily_cases
 import forecast_cases
 import small_cases
 from commands import BENCH_DIRECTORY, BenchmarkError, Metrics
@@ -42,6 +43,8 @@ CASES: dict[str, Case] = PORTABLE_CASES | {
     "idle_node": forecast_cases.measure_idle_node,
     "slow_server": forecast_cases.measure_slow_server,
     "dead_server": forecast_cases.measure_dead_server,
+    "daily_jobs": daily_cases.measure_daily_jobs,
+    "cached_metadata": daily_cases.measure_cached_metadata,
     "roofline": lambda cluster: probe_roofline(cluster.directory),
     **{f"records_{size}": partial(forecast_cases.measure_records, size)
        for size in (4000, 16000, 128000, 1000000)},

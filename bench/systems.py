@@ -25,6 +25,8 @@ class System:
     binary: str = str(GYREFS_BINARY)
     settings: list[str] = field(default_factory=list)
     mounts: list[str] = field(default_factory=list)
+    disk_size_gib: int | None = None
+    write_mode: str | None = None
 
 
 @dataclass
@@ -55,11 +57,16 @@ def start_cluster(system: System, directory: Path) -> Iterator[Cluster]:
         command = [system.binary, "cluster"]
         options = ["--nodes", system.node_count, "--block-servers", SERVER_COUNT]
         options += [f"--set={setting}" for setting in system.settings]
+        options += [f"--disk-size={system.disk_size_gib}GiB"] if system.disk_size_gib else []
     else:
-        command = [BENCH_DIRECTORY / "peers" / f"{system.kind}.sh"]
+        command = ["env", f"OSD_SIZE_GIB={system.disk_size_gib or ''}",
+                   BENCH_DIRECTORY / "peers" / f"{system.kind}.sh"]
         options = [system.node_count, SERVER_COUNT, PEER_REPLICA_COUNT]
     run_command(*command, "up", directory, *options)
     try:
+        if system.write_mode:
+            run_command(system.binary, "policy", "set", directory / "mnt/0",
+                        f"write_mode={system.write_mode}")
         yield Cluster(system, directory, [directory / f"mnt/{index}" for index in range(system.node_count)])
     finally:
         run_command(*command, "down", directory)
