@@ -14,12 +14,14 @@ from system_calls import expect_error
 from users import User, impersonate
 
 STAT_COUNT = 100
+WITH_SHORT_LEASE = pytest.mark.parametrize(
+    "cluster", [{"lease_duration": SHORT_LEASE, "expulsion_timeout": None}], ids=["short"], indirect=True)
 
 
 @pytest.fixture
-def cluster(make_cluster):
-    cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration=SHORT_LEASE,
-                           expulsion_timeout=None, use_kernel_cache=True)
+def cluster(make_cluster, request):
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3, use_kernel_cache=True,
+                           **getattr(request, "param", {}))
     if cluster.get_stats(0).get("kernel_entry_grant_count") is None:
         pytest.skip("the kernel caches no entries before Linux 6.2")
     return cluster
@@ -145,6 +147,7 @@ def test_one_of_two_renames_of_a_cached_name_succeeds(cluster, name):
         assert sorted(results) == [0, errno.ENOENT]
 
 
+@WITH_SHORT_LEASE
 def test_paused_daemon_gives_no_outdated_result(cluster):
     local, remote = cluster.mounts
     path = create_tree(local)
@@ -161,6 +164,7 @@ def test_paused_daemon_gives_no_outdated_result(cluster):
         assert attributes.result().st_size == 1
 
 
+@WITH_SHORT_LEASE
 def test_killed_daemon_gives_no_outdated_result(cluster):
     local, remote = cluster.mounts
     path = create_tree(local)

@@ -64,8 +64,9 @@ void CachingKernel::evict_inode(NodeId id) {
 
 Status CachingKernel::rename_entry(const Location& source, const Location& target) {
   const fuse_rename_in input{.newdir = target.parent};
-  const Request request = make_request(FUSE_RENAME, kRenamingThreadId, source.parent,
-                                       std::string(get_structure_bytes(input)) + source.name + '\0' + target.name);
+  const Request request =
+      make_request(FUSE_RENAME, kRenamingThreadId, source.parent,
+                   std::string(get_structure_bytes(input)) + source.name + '\0' + target.name);
   RETURN_IF_ERROR(node_.get_process().run(tracker_.rename_entry(request)).status());
   const Entry entry = entries_.extract(source).mapped();
   entries_[target] = entry;
@@ -124,8 +125,9 @@ Task<Reply> CachingKernel::handle_getattr(const Request& request) {
   co_await tracker_.get_mounts().begin_path_step(request);
   while (true) {
     CO_RETURN_IF_ERROR(co_await metadata_.wait_for_outdated_entries(request.inode, request.deadline));
-    CO_ASSIGN_OR_RETURN(const fs::Attributes attributes,
-                        co_await node_.get_node().call(request.deadline, &fs::FileSystem::get_attributes, request.inode));
+    CO_ASSIGN_OR_RETURN(
+        const fs::Attributes attributes,
+        co_await node_.get_node().call(request.deadline, &fs::FileSystem::get_attributes, request.inode));
     request.node->record_attributes(attributes);
     if (!metadata_.has_outdated_entries(request.inode)) co_return make_reply(encode_attributes(attributes));
   }
@@ -139,14 +141,17 @@ void CachingKernel::apply_reply(StatCall& call) {
     call.status = reply.status();
   } else if (pending->request.has_opcode(FUSE_GETATTR)) {
     const auto output = decode_reply<fuse_attr_out>(*reply);
-    update_inode(call.node_id, output.attr, get_expiry_time(output.attr_valid, output.attr_valid_nsec), pending->attribute_version);
+    update_inode(call.node_id, output.attr, get_expiry_time(output.attr_valid, output.attr_valid_nsec),
+                 pending->attribute_version);
     call.attributes.push_back(output.attr);
     call.has_attributes = true;
   } else {
     const auto entry = decode_reply<fuse_entry_out>(*reply);
-    update_inode(entry.nodeid, entry.attr, get_expiry_time(entry.attr_valid, entry.attr_valid_nsec), pending->attribute_version);
+    update_inode(entry.nodeid, entry.attr, get_expiry_time(entry.attr_valid, entry.attr_valid_nsec),
+                 pending->attribute_version);
     ++inodes_.at(entry.nodeid).lookup_count;
-    entries_[{call.node_id, call.names.front()}] = {entry.nodeid, get_expiry_time(entry.entry_valid, entry.entry_valid_nsec)};
+    entries_[{call.node_id, call.names.front()}] = {
+        entry.nodeid, get_expiry_time(entry.entry_valid, entry.entry_valid_nsec)};
     call.node_id = entry.nodeid;
     call.names.pop_front();
     call.has_attributes = false;
@@ -154,7 +159,8 @@ void CachingKernel::apply_reply(StatCall& call) {
 }
 
 // The kernel drops the attributes of a reply if the inode has been updated or invalidated since the request.
-void CachingKernel::update_inode(NodeId id, const fuse_attr& attributes, TimePoint expiry_time, uint64_t request_version) {
+void CachingKernel::update_inode(NodeId id, const fuse_attr& attributes, TimePoint expiry_time,
+                                 uint64_t request_version) {
   Inode& inode = inodes_[id];
   if (inode.version > request_version) return;
   inode.attributes = attributes;

@@ -8,8 +8,8 @@
 
 namespace gyrefs::fuse {
 
-// A model of the kernel's caches of inodes and entries, and of the supervisor, on top of the MetadataCache and
-// the EntryTracker of a simulated node. The test decides when a thread runs.
+// A model of the kernel's caches of inodes and entries, and of the supervisor, on top of the MetadataCache
+// and the EntryTracker of a simulated node. The test decides when a thread runs.
 class CachingKernel final : public FakeKernel, private cluster::LeaseListener {
  public:
   // A request whose reply its thread has not applied.
@@ -58,7 +58,7 @@ class CachingKernel final : public FakeKernel, private cluster::LeaseListener {
   Request make_request(uint32_t opcode, uint32_t thread_id, NodeId id, std::string arguments = {});
 
   // Each delays the daemon: between its handler and MetadataCache::prepare_reply, and between that and the
-  // write of the reply. The second one stands for a pause, so only one thread may use it.
+  // write of the reply. The second one represents a pause, so only one thread may use it.
   Duration handler_delay{};
   Duration write_delay{};
 
@@ -100,7 +100,8 @@ class CachingKernel final : public FakeKernel, private cluster::LeaseListener {
   KernelCache cache_{environment_, table_, *this};
   AgentLauncher launcher_{environment_.runtime, {}, kDevice, [] {}};
   MetadataCache metadata_{environment_, node_.get_node(), table_, files_, *this, *shared_state_, 38};
-  EntryTracker tracker_{environment_, node_.get_node(), table_, calls_, cache_, launcher_, nullptr, &metadata_};
+  EntryTracker tracker_{environment_, node_.get_node(),      table_,    calls_, cache_,
+                        launcher_,    [](fs::FileHandle) {}, &metadata_};
   TaskGroup tasks_{environment_.tasks};
 };
 

@@ -22,7 +22,10 @@ class MetadataCacheTest : public fs::FileSystemFixture, public testing::WithPara
   MetadataCacheTest() : FileSystemFixture(60s) { run_for(2s); }
 
   InodeId create_inode(InodeId parent, const std::string& name, uint32_t mode) {
-    return nodes_[GetParam()].run([=](fs::FileSystem& fs) { return fs.create(parent, name, {.mode = mode}); }).value().inode;
+    return nodes_[GetParam()]
+        .run([=](fs::FileSystem& fs) { return fs.create(parent, name, {.mode = mode}); })
+        .value()
+        .inode;
   }
   void run_for(Duration duration) {
     for (; duration > 0s; duration -= 10ms) {
@@ -157,15 +160,15 @@ TEST_P(MetadataCacheTest, RemovalWaitsForTheCreationOfTheInode) {
 }
 
 TEST_P(MetadataCacheTest, ReplyFromBeforeAChangeGetsNoTimeout) {
-  evict_file();
-  kernel_.handler_delay = 2500ms;
-  StatCall call{.names = {"file"}, .node_id = run_stat({.names = {"directory"}}).node_id};
+  kernel_.handler_delay = CallTimer::kStallDuration * 3 / 4;
+  StatCall call = make_path_call();
   run_call(call, [&] { return is_file_lookup(call); });
   run_for(10ms);
   ASSERT_TRUE(wait_for_result(start_owner_change(remote_, file_, 7)));
-  run_for(500ms);
+  run_for(250ms);
   // The node caches the new attributes.
-  for (int index = 0; index < 3; ++index) ASSERT_OK(nodes_[0].run([this](fs::FileSystem& fs) { return fs.get_attributes(file_); }));
+  for (int index = 0; index < 3; ++index)
+    ASSERT_OK(nodes_[0].run([this](fs::FileSystem& fs) { return fs.get_attributes(file_); }));
   run_call(call, [&] { return call.names.empty(); });
   EXPECT_EQ(run_stat({.node_id = call.node_id}).attributes.at(0).uid, 7);
 }
@@ -188,7 +191,8 @@ TEST_P(MetadataCacheTest, RenameMovesNoValidEntry) {
 
 TEST_P(MetadataCacheTest, LookupAfterARemovalOfACachedEntryMayBeARenameTarget) {
   const auto may_have_hidden_source = [this] {
-    return kernel_.get_metadata_cache().may_have_hidden_rename_source(kernel_.make_request(FUSE_LOOKUP, 2, FUSE_ROOT_ID, "target"));
+    return kernel_.get_metadata_cache().may_have_hidden_rename_source(
+        kernel_.make_request(FUSE_LOOKUP, 2, FUSE_ROOT_ID, "target"));
   };
   fill_caches();
   EXPECT_FALSE(may_have_hidden_source());
@@ -219,13 +223,14 @@ TEST_P(MetadataCacheTest, ReplyThatIsWrittenAfterAPauseHasNoTimeout) {
   process_.resume();
 }
 
-// The parameter of each change is a version that exceeds all earlier ones.
+// Each change raises an owner or the size of the path, so an outdated result is too low.
 class RandomChangeTest : public MetadataCacheTest {
  protected:
   struct Versions {
     uint32_t directory_owner = 0;
     uint32_t file_owner = 0;
     uint64_t size = 0;
+    uint32_t replacement_count = 0;
   };
   struct Reader {
     StatCall call;
@@ -238,16 +243,19 @@ class RandomChangeTest : public MetadataCacheTest {
 
   static Task<Status> replace_file(fs::FileSystem& fs, InodeId directory, Versions versions) {
     const std::string name = std::to_string(versions.size);
-    CO_ASSIGN_OR_RETURN(const fs::Attributes file, co_await fs.create(directory, name, {.mode = S_IFREG | 0644}));
+    CO_ASSIGN_OR_RETURN(const fs::Attributes file,
+                        co_await fs.create(directory, name, {.mode = S_IFREG | 0644}));
     const fs::AttributeChanges changes{.user_id = versions.file_owner, .size = versions.size};
     CO_RETURN_IF_ERROR((co_await fs.set_attributes(file.inode, changes)).status());
     co_return co_await fs.rename(directory, name, directory, "file", fs::RenameMode::kReplace);
   }
   static Task<Status> change_file(fs::FileSystem& fs, InodeId directory, Versions versions, uint64_t kind) {
     CO_ASSIGN_OR_RETURN(const fs::Attributes attributes, co_await fs.lookup(directory, "file"));
-    if (kind == 0) co_return (co_await fs.set_attributes(attributes.inode, {.user_id = versions.file_owner})).status();
+    if (kind == 0)
+      co_return (co_await fs.set_attributes(attributes.inode, {.user_id = versions.file_owner})).status();
     if (kind == 1) co_return (co_await fs.set_attributes(attributes.inode, {.size = versions.size})).status();
-    CO_ASSIGN_OR_RETURN(const fs::FileHandle file, co_await fs.open(attributes.inode, fs::OpenMode::kUnreadable));
+    CO_ASSIGN_OR_RETURN(const fs::FileHandle file,
+                        co_await fs.open(attributes.inode, fs::OpenMode::kUnreadable));
     if (kind == 2) CO_RETURN_IF_ERROR(co_await fs.write(file, versions.size - 1, Buffer::copy_from("x")));
     if (kind == 3) CO_RETURN_IF_ERROR((co_await fs.append(file, Buffer::copy_from("x"))).status());
     co_return co_await fs.close(file);
@@ -261,27 +269,36 @@ class RandomChangeTest : public MetadataCacheTest {
     } else {
       ++next_versions_.size;
     }
-    change_ = nodes_[1 + get_random_index(2)].start([kind, directory = directory_, versions = next_versions_](fs::FileSystem& fs) -> Task<Status> {
-      if (kind < 4) co_return co_await change_file(fs, directory, versions, kind);
-      if (kind == 4) co_return co_await replace_file(fs, directory, versions);
-      co_return (co_await fs.set_attributes(directory, {.user_id = versions.directory_owner})).status();
-    });
+    if (kind == 4) ++next_versions_.replacement_count;
+    change_ = nodes_[1 + get_random_index(2)].start(
+        [kind, directory = directory_, versions = next_versions_](fs::FileSystem& fs) -> Task<Status> {
+          if (kind < 4) co_return co_await change_file(fs, directory, versions, kind);
+          if (kind == 4) co_return co_await replace_file(fs, directory, versions);
+          co_return (co_await fs.set_attributes(directory, {.user_id = versions.directory_owner})).status();
+        });
   }
   void run_reader(Reader& reader) {
     StatCall& call = reader.call;
-    while (!call.status && process_.get_time() >= reader.preemption_end && (call.pending == nullptr || call.has_reply())) {
-      if (get_random_index(100) == 0) reader.preemption_end = process_.get_time() + get_random_duration(80ms);
-      else kernel_.run_thread_step(call);
+    while (!call.status && process_.get_time() >= reader.preemption_end &&
+           (call.pending == nullptr || call.has_reply())) {
+      if (get_random_index(100) == 0)
+        reader.preemption_end = process_.get_time() + get_random_duration(80ms);
+      else
+        kernel_.run_thread_step(call);
     }
     if (!call.status) return;
     // The kernel repeats a call whose file has been replaced and deleted since its lookup.
+    const bool may_be_replaced = reader.minimum.replacement_count != next_versions_.replacement_count;
     if (!has_error(*call.status, ESTALE)) {
       ASSERT_OK(*call.status);
-      ASSERT_GE(call.attributes.at(1).uid, reader.minimum.directory_owner);
-      ASSERT_GE(call.attributes.at(2).uid, reader.minimum.file_owner);
-      ASSERT_GE(call.attributes.at(2).size, reader.minimum.size);
+      if (call.attributes.size() > 1) ASSERT_GE(call.attributes.at(1).uid, reader.minimum.directory_owner);
+      ASSERT_GE(call.attributes.back().uid, reader.minimum.file_owner);
+      ASSERT_GE(call.attributes.back().size, reader.minimum.size);
     }
-    call = {.thread_id = call.thread_id, .names = make_path_call().names};
+    // The first thread uses a descriptor of the file, which needs no lookup.
+    const bool uses_descriptor = call.thread_id == 1 && call.status->ok() && !may_be_replaced;
+    call = uses_descriptor ? StatCall{.node_id = call.node_id}
+                           : StatCall{.thread_id = call.thread_id, .names = make_path_call().names};
     reader.minimum = versions_;
   }
   void run_readers(const std::function<bool()>& is_finished) {
@@ -319,7 +336,8 @@ TEST_P(RandomChangeTest, NoResultIsOutdatedDuringPreemptionsAndPauses) {
     if (HasFatalFailure()) return;
   }
   std::map<std::string, uint64_t> totals;
-  for (const char* name : {"kernel_attribute_grant_count", "kernel_entry_grant_count", "kernel_entry_wait_count"})
+  for (const char* name :
+       {"kernel_attribute_grant_count", "kernel_entry_grant_count", "kernel_entry_wait_count"})
     totals[name] = process_.get_metrics().get_counter(name);
   expect_probe_coverage(totals);
 }
