@@ -3,8 +3,6 @@
 With timeouts of 0, a `stat` four components deep took 9 requests, and `find` 3.2 for each file. A prototype with timeouts reached 3.5 us, but returned removed names, and failed calls on existing files with ESTALE.
 The design has to avoid both.
 
-**It is not merged.** [`patches/kernel-cache.patch`](patches/kernel-cache.patch), with the base commit `76d62373`, has the setting `use_kernel_cache` with its tests, model and `docs/internals/kernel-cache.md`. It passes its tests, but has had no independent test, and clang-tidy has not run on it.
-
 A reply gets an attribute timeout if the node has the same record cached under tokens, and an invalidation precedes each change. A name that is looked up often also gets an entry timeout of 30 ms.
 
 ## Options
@@ -60,12 +58,17 @@ The disks were in memory, and the load was 60 to 111 on 32 cores, so only the co
 
 The thresholds keep most tests from using a grant. So one build granted every entry at its first lookup, and directly after a change. With it, 110 tests of the differential checker, the namespace, authorization,
 coherence and directory moves passed before that run's time limit, and so did 32 of nested mounts, exchanges and delayed replies. Three processes polled four paths on two mounts during 249 writes, truncations, replacements and directory moves:
-none of 203,530 results was outdated. `spec/kernel_cache.pml` models the ordering rules. `MetadataCache` does not run in the simulator, and no test forces the race of a rename with an outdated cached source.
+none of 203,530 results was outdated. `spec/kernel_cache.pml` models the ordering rules. No test forces the race of a rename with an outdated cached source.
+
+`metadata_cache_test.cc` runs `MetadataCache` and `EntryTracker` on simulated nodes, under a model of the kernel's inodes and entries in which the test decides when a thread applies a reply.
+Each of nine guards has a directed test. The random test (preempted readers, pauses of the daemon, six kinds of changes) detects only three of them, and found nothing in 6,000 changes.
 
 ## Mistakes
 
 - A file that another node had written was never cached, because its writer keeps the write token. Sixteen misses now take that token, under the scan's rule for small or idle files.
 - The first model had no counterexample without the pin, because each of its calls made a lookup. A `stat` of a working directory makes none.
+- The supervisor's invalidation seemed to cover a paused daemon. But a daemon that is paused between its lease check and the write of a LOOKUP reply creates the inode afterwards, with a timeout.
+  An error from the supervisor would have failed a valid call, and a second reply would have needed its own ordering. The daemon now writes that reply from shared memory, where the supervisor clears its timeouts.
 
 ## Not built
 
