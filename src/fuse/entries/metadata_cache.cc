@@ -117,8 +117,12 @@ MetadataCache::ObservedInode* MetadataCache::observe_inode(const KernelNode& nod
                           !node.needs_new_id() && !node.has_unapplied_link_removal();
   const fuse_attr expected = encode_attributes(*cached).attr;
   const bool is_quiet = now >= suspension_end_ && now - kQuietDuration >= state.change_time;
-  const bool is_current = get_structure_bytes(attributes) == get_structure_bytes(expected) ||
-                          !GYREFS_GUARD(kernel_reply_comparison);
+  // The kernel fetches the ACLs later, and gets those of `node`.
+  const bool has_current_acls =
+      node.attributes.access_acl == cached->access_acl && node.attributes.default_acl == cached->default_acl;
+  const bool is_current =
+      (has_current_acls && get_structure_bytes(attributes) == get_structure_bytes(expected)) ||
+      !GYREFS_GUARD(kernel_reply_comparison);
   return is_settled && is_quiet && is_current ? &state : nullptr;
 }
 

@@ -62,7 +62,7 @@ void AclFetchServer::serve_fetch(Request request, TaskGroup& tasks) {
 void AclFetchServer::handle_change(KernelNode& node) {
   node.acl_transition_end = context_.runtime.get_time() + kAclTransitionDuration;
   // This also drops the cached ACLs, and prevents the caching of the replies that are not applied yet.
-  invalidate_attributes(device_.get_descriptor(), node.id);
+  write_attribute_invalidation(device_.get_descriptor(), node.id);
 }
 
 // After ENODATA, a permission check would use the mode that it has read, whose group bits may be the mask of
@@ -76,7 +76,7 @@ Task<> AclFetchServer::serve_fetch_in_transition(Request request) {
   const bool is_explicit = co_await context_.calls.is_in_system_call(request, kGetxattrCalls);
   std::move(fail_request).Cancel();
   // The other kind of call must not find this reply in the kernel's cache.
-  invalidate_attributes(device_.get_descriptor(), request.node->id);
+  write_attribute_invalidation(device_.get_descriptor(), request.node->id);
   const fs::Attributes& attributes = request.node->attributes;
   const bool needs_equivalent_acl = attributes.access_acl.empty() && !is_explicit;
   send_acl(request, needs_equivalent_acl ? fs::encode_mode_as_acl(attributes.mode) : attributes.access_acl);

@@ -8,6 +8,7 @@ import stat
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import pytest
+from acl_support import ACCESS_ACL, encode_acl
 from fault_support import SHORT_LEASE
 from harness import open_descriptor, run_concurrently, wait_until
 from system_calls import expect_error
@@ -114,6 +115,25 @@ def test_new_permissions_apply_at_once(cluster):
         with impersonate(user):
             os.chmod("given/parent/directory/file", 0o600, dir_fd=root)
     assert stat.S_IMODE((remote / "given/parent/directory/file").stat().st_mode) == 0o600
+
+
+@pytest.mark.parametrize("changer_index", [0, 1], ids=["local", "remote"])
+def test_new_acl_with_the_same_mode_applies_at_once(cluster, changer_index):
+    local = cluster.mounts[0]
+    user = User(1001)
+    path = create_tree(local / "tree").relative_to(local)
+    directories = [cluster.mounts[changer_index] / directory for directory in path.parents[:2]]
+    for directory in directories:
+        os.setxattr(directory, ACCESS_ACL, encode_acl(users=[(user.user_id, 1)]))
+    with open_descriptor(local, os.O_PATH) as root:
+        for directory in directories:
+            wait_until_cached(local, local / path)
+            with impersonate(user):
+                os.stat(path, dir_fd=root)
+            os.setxattr(directory, ACCESS_ACL, encode_acl(users=[(user.user_id, 0)]))
+            with impersonate(user), expect_error(errno.EACCES):
+                os.stat(path, dir_fd=root)
+            os.setxattr(directory, ACCESS_ACL, encode_acl(users=[(user.user_id, 1)]))
 
 
 def test_lookups_of_two_calls_are_not_taken_for_a_rename(cluster):

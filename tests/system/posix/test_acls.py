@@ -5,17 +5,15 @@ import errno
 import json
 import os
 import random
-import struct
 import subprocess
 
 import pytest
+from acl_support import ACCESS_ACL, DEFAULT_ACL, encode_acl
 from authorization_support import GROUP_ID, OTHER_USER_ID, USER_ID
 from harness import open_descriptor, run_concurrently, run_gyrefs
 from system_calls import LIBC, expect_error
 from users import ROOT, User, impersonate
 
-ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
-ACL_USER_OBJ, ACL_USER, ACL_GROUP_OBJ, ACL_GROUP, ACL_MASK, ACL_OTHER = 1, 2, 4, 8, 16, 32
 USERS = [ROOT, User(USER_ID), User(OTHER_USER_ID, (GROUP_ID,)), User(1003, (GROUP_ID, USER_ID)), User(1004)]
 PATHS = ["a", "b", "a/c", "a/d", "a/c/e"]
 
@@ -23,14 +21,6 @@ PATHS = ["a", "b", "a/c", "a/d", "a/c/e"]
 @pytest.fixture
 def cluster(make_cluster):
     return make_cluster(nodes=2, block_servers=3, managers=1)
-
-
-def encode_acl(owner=7, users=(), group=0, groups=(), mask=7, other=0):
-    """`users` and `groups` are pairs of an id and its permissions. A `mask` of None omits that entry."""
-    entries = [(ACL_USER_OBJ, owner, -1), *((ACL_USER, bits, number) for number, bits in users),
-               (ACL_GROUP_OBJ, group, -1), *((ACL_GROUP, bits, number) for number, bits in groups),
-               *([] if mask is None else [(ACL_MASK, mask, -1)]), (ACL_OTHER, other, -1)]
-    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
 
 
 def make_random_acl(generator):
