@@ -31,3 +31,4 @@ In the second row the nodes opened more connections, 725 instead of 492, probabl
 
 Hedges are too frequent at the start of a saturated read. On 700 machines a quarter of the terrain's reads hedged, and the disks read 11% more than the ranks. The shaped network has about as many hedges as
 reads. The probable cause: the mean latency starts at 0, so the first reads hedge after 30 ms. Each overtaken disk is then avoided, and a hedge around an avoided disk is exempt from the budget.
+[The cold terrain read](cold-terrain-read.md#wasted-bytes) has the fix.
