@@ -61,6 +61,9 @@ have shorter regions and a tight limit of the imbalance. The price: with 0.5 and
 | A longer interval between the batches of a relay | At 110 s the metanode's machine was as busy as before, while the others were nearly idle, and an append took 33 ms. So most of the latency arises elsewhere. |
 | A watcher answers once its kernel has the announced size, not the latest | On 64 machines a local announcement took only 2 to 3 ms. |
 
+The second checkpoint of that run showed one more problem, which is open. The role of its log went to the machine of the checkpoint's token server, because only a metanode that has served the checkpoint knows of that load.
+Appends took 124 to 141 ms there, until the role left after about 9 s.
+
 ## What stands in the way of 40 GB/s
 
 3,011 GB at that rate take 75 s.
