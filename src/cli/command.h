@@ -20,6 +20,7 @@ void add_cluster_command(CLI::App& parent);
 void add_stats_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 void add_waiters_command(CLI::App& parent);
+void add_top_command(CLI::App& parent);
 void add_inspect_command(CLI::App& parent);
 void add_node_command(CLI::App& parent);
 void add_scrub_command(CLI::App& parent);

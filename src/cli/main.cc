@@ -34,6 +34,7 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::cli::add_stats_command(app);
   gyrefs::cli::add_status_command(app);
   gyrefs::cli::add_waiters_command(app);
+  gyrefs::cli::add_top_command(app);
   gyrefs::cli::add_inspect_command(app);
   gyrefs::cli::add_node_command(app);
   gyrefs::cli::add_scrub_command(app);

@@ -136,7 +136,7 @@ class MountStartup {
 };
 
 // Returns after a termination signal or an unmount.
-Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startup,
+Status serve_mount(ProcessContext& context, fs::Node& node, rpc::RpcServer& server, MountStartup& startup,
                    const MountOptions& options) {
   const Environment& environment = context.get_environment();
   RETURN_IF_ERROR(context.run_until_terminated(run_until_first(environment.runtime,
@@ -145,7 +145,7 @@ Status serve_mount(ProcessContext& context, fs::Node& node, MountStartup& startu
   if (context.get_termination_event().is_set()) return {};
   ASSIGN_OR_RETURN(fuse::Connection connection, startup.take_connection());
   ASSIGN_OR_RETURN(const auto mount, context.get_runtime().run(fuse::Mount::create(
-                                         environment, node, std::move(connection),
+                                         environment, node, server, std::move(connection),
                                          std::filesystem::absolute(options.config_path))));
   environment.logger.info("Mounted at {}", options.mount_point);
   finish_startup(options);
@@ -194,7 +194,7 @@ Status run_node(const MountOptions& options) {
   Status address_status;
   if (options.listen_address.empty())
     environment.tasks->spawn(stop_on_address_change(context, address.host, address_status));
-  Status status = serve_mount(context, node, startup, options);
+  Status status = serve_mount(context, node, *server, startup, options);
   status.Update(address_status);
   context.get_runtime().run(node.shut_down());
   if (status.ok()) environment.logger.info("Stopped");

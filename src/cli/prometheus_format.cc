@@ -58,7 +58,12 @@ std::string format_prometheus_metrics(const Metrics& metrics, const Labels& labe
     add_sample(MetricType::Histogram, name + "_seconds").histogram = convert_histogram(histogram);
   }
   for (const Gauge& gauge : metrics.collect_gauges()) {
-    add_sample(MetricType::Gauge, gauge.name, gauge.labels).gauge.value = gauge.value;
+    // A counter with labels is collected like a gauge.
+    if (gauge.name.ends_with("_total")) {
+      add_sample(MetricType::Counter, gauge.name, gauge.labels).counter.value = gauge.value;
+    } else {
+      add_sample(MetricType::Gauge, gauge.name, gauge.labels).gauge.value = gauge.value;
+    }
   }
   return prometheus::TextSerializer().Serialize(families);
 }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <pwd.h>
 #include <spdlog/fmt/fmt.h>
 
 #include "base/console_output.h"
@@ -9,6 +10,12 @@
 namespace gyrefs::cli {
 
 Json encode_seconds(Duration duration) { return static_cast<double>(duration / 1ms) / 1000; }
+
+Json find_user_name(uint32_t user_id) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): one thread of a command builds its report.
+  const passwd* const entry = getpwuid(user_id);
+  return entry == nullptr ? Json() : Json(entry->pw_name);
+}
 
 void print_json(const Json& report, bool is_compact) {
   print_output("{}\n", report.dump(is_compact ? -1 : 2, ' ', false, Json::error_handler_t::replace));

@@ -13,6 +13,9 @@ using TableRow = std::vector<std::string>;
 // Has a resolution of 1 ms.
 Json encode_seconds(Duration duration);
 
+// Returns null if `user_id` has no name on this machine.
+Json find_user_name(uint32_t user_id);
+
 // Prints one line if `is_compact`. Replaces invalid UTF-8.
 void print_json(const Json& report, bool is_compact = false);
 // Prints aligned columns. The first row is the heading.

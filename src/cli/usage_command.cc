@@ -1,5 +1,4 @@
 #include <grp.h>
-#include <pwd.h>
 #include <spdlog/fmt/chrono.h>
 
 #include "base/console_output.h"
@@ -20,13 +19,9 @@ struct UsageOptions {
 // Returns null if the id has no name on this machine.
 Json find_account_name(const Json& account) {
   if (account["kind"] == "project") return account["path"];
-  // NOLINTBEGIN(concurrency-mt-unsafe): the command has one thread.
-  if (account["kind"] == "user") {
-    const passwd* const entry = getpwuid(account["id"]);
-    return entry == nullptr ? Json() : Json(entry->pw_name);
-  }
+  if (account["kind"] == "user") return find_user_name(account["id"]);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the command has one thread.
   const group* const entry = getgrgid(account["id"]);
-  // NOLINTEND(concurrency-mt-unsafe)
   return entry == nullptr ? Json() : Json(entry->gr_name);
 }
 

@@ -1,1 +1,1 @@
-add_gyrefs_library(fs gyrefs_space gyrefs_token proto_fs proto_quota proto_role proto_size proto_snapshot proto_usage)
+add_gyrefs_library(fs gyrefs_space gyrefs_token proto_fs proto_load proto_quota proto_role proto_size proto_snapshot proto_usage)

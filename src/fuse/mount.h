@@ -17,7 +17,8 @@ class Mount {
   // Serves `node`, which must have joined, on `connection`. The supervisor reads the absolute `config_path`
   // after the death of this process.
   static Task<Result<std::unique_ptr<Mount>>> create(Environment environment, fs::Node& node,
-                                                     Connection connection, std::string config_path);
+                                                     rpc::RpcServer& rpc_server, Connection connection,
+                                                     std::string config_path);
   explicit Mount(Runtime& runtime);
   ~Mount();
 

@@ -24,6 +24,8 @@ class BlockingThreadPool {
   static constexpr QueueId kSpliceBarrierQueue = QueueId{1} << 32;
   // Has no thread limit, because a notification can stay blocked until a later one has finished.
   static constexpr QueueId kNotificationQueue = kSpliceBarrierQueue + 1;
+  // A read of /proc/TID/cgroup takes a global lock of the kernel.
+  static constexpr QueueId kCgroupQueue = kNotificationQueue + 1;
   // Plus the id of the user. For inspections on which no request depends.
   static constexpr QueueId kFirstPrefetchQueue = QueueId{2} << 32;
   // Plus the id of the user. Like kNotificationQueue, these queues have the event loop's priority, because

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/load_table.h"
 #include "fuse/channel/device.h"
 #include "fuse/requests/acl_requests.h"
 #include "fuse/requests/file_reopener.h"
@@ -11,8 +12,9 @@ namespace gyrefs::fuse {
 class RequestServer {
  public:
   // The coroutines belong to `parent_tasks`, because they outlast the tasks of `context` in a shutdown.
-  RequestServer(const HandlerContext& context, TaskGroup* parent_tasks, std::shared_ptr<Device> device)
-      : context_(context), device_(std::move(device)), request_tasks_(parent_tasks) {}
+  RequestServer(const HandlerContext& context, TaskGroup* parent_tasks, std::shared_ptr<Device> device,
+                fs::LoadTable& load)
+      : context_(context), device_(std::move(device)), load_(load), request_tasks_(parent_tasks) {}
 
   void dispatch_request(Request request);
   void handle_acl_change(KernelNode& node) { acl_fetches_.handle_change(node); }
@@ -44,6 +46,7 @@ class RequestServer {
 
   const HandlerContext& context_;
   std::shared_ptr<Device> device_;
+  fs::LoadTable& load_;
   SharedState& state_ = *device_->get_shared_state();
   MetadataCache* const metadata_cache_ = context_.entries.find_metadata_cache();
   LockRequests locks_{context_};
