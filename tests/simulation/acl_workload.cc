@@ -75,7 +75,7 @@ class AclWorkload final : public Workload {
     const Result<fs::Attributes> file = co_await create_inode(client, directory.inode, S_IFREG | 0766, guest);
     const bool is_permitted = (directory.guest_permissions & directory.access_mask & W_OK) != 0;
     if (!is_permitted && has_error(file, EACCES)) co_return Status();
-    CO_RETURN_IF_ERROR(file.status());
+    if (!file.ok()) co_return file.status();
     if (!is_permitted) client.report_violation("a creation has succeeded without write permission");
     if (file->mode != (S_IFREG | 0760) || file->access_acl != make_acl(directory.guest_permissions, 6))
       client.report_violation(fmt::format("inode {} has not inherited the default ACL", file->inode));
