@@ -68,6 +68,7 @@ No time was measured.
 | `tests/system/posix/test_acls.py`, with the unchanged test of the race | Passes |
 | The `mv` above, onto one mount and checked on another | Right |
 | 1,500 random calls by five users on two mounts, compared with a local disk, 12 more seeds | No difference, before the remedies of the race |
+| 5,000 directories with two ACLs of 511 entries in two snapshots, on three disks of 64 MiB; one run | `chmod` gives ENOSPC after 181 directories, and so does `rmdir`. After the deletion of the snapshots, all can be removed, and fsck is clean. |
 | Each of the 8 guards, disabled | Its test in `guards.txt` fails |
 
 The simulator (`--acls`) also detects the absence of `acl_evaluation`, `acl_inheritance`, `acl_sets_mode` and `chmod_sets_acl_mask` within 3 seeds.
@@ -77,4 +78,4 @@ Its first version missed the last, because the evaluation takes the mask from th
 
 - `getxattr` of an ACL on a descriptor or a mount point can miss a remote change until the next `stat`. The kernel answers it from its cache, which has no timeout.
 - The rules of `AclFetchServer` have no guards, because `src/fuse` has no switchable copy.
-- ENOSPC with large ACLs, callers in a user namespace, and kernels other than 7.3 are untested.
+- Callers in a user namespace, and kernels other than 7.3, are untested.
