@@ -71,6 +71,9 @@ Task<Result<FsckReport>> repair_file_system(Environment environment, rpc::RpcSer
   const RepairOptions options{std::move(log), std::move(absent_disks)};
   CO_RETURN_IF_ERROR(co_await wait_for_block_servers(environment, options));
   CO_ASSIGN_OR_RETURN(FsckReport report, co_await run_fsck(environment, server, &options));
+  if (co_await wait_for_salvage_request(environment)) {
+    CO_ASSIGN_OR_RETURN(report, co_await run_fsck(environment, server, &options));
+  }
   CO_RETURN_IF_ERROR(co_await acknowledge_metadata_loss(environment, options));
   co_return report;
 }

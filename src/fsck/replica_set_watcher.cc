@@ -166,6 +166,22 @@ Task<Status> watch_replica_sets(Environment environment, const RepairOptions* re
   }
 }
 
+Task<bool> wait_for_salvage_request(Environment environment) {
+  Runtime& runtime = environment.runtime;
+  rpc::RpcClient rpc(environment, kNoIncarnation);
+  const auto is_catching_up = [](const auto& reply) {
+    return reply.ok() && !reply->has_wait() && !reply->is_caught_up();
+  };
+  const TimePoint deadline = runtime.get_time() + 2 * kCatchUpTimeout;
+  while (true) {
+    const DiskSurvey survey = co_await cluster::survey_known_disks(environment, rpc);
+    if (survey.needs_salvage()) co_return true;
+    if (std::ranges::none_of(survey.replies, is_catching_up) || runtime.get_time() >= deadline)
+      co_return false;
+    co_await runtime.sleep_for(get_poll_interval(environment.config));
+  }
+}
+
 Task<Status> acknowledge_metadata_loss(Environment environment, const RepairOptions& repair) {
   rpc::RpcClient rpc(environment, kNoIncarnation);
   const DiskSurvey survey = co_await cluster::survey_known_disks(environment, rpc);

@@ -23,6 +23,10 @@ Task<Status> wait_for_block_servers(Environment environment, const RepairOptions
 // entries. It returns only after a failure.
 Task<Status> watch_replica_sets(Environment environment, const RepairOptions* repair);
 
+// A replica asks for its merge only kCatchUpTimeout after its admission, so a short repair can end earlier.
+// Waits while a replica may still ask, and returns true if one does.
+Task<bool> wait_for_salvage_request(Environment environment);
+
 // Ends the block servers' report that metadata may be lost, if there is one.
 Task<Status> acknowledge_metadata_loss(Environment environment, const RepairOptions& repair);
 
