@@ -145,6 +145,35 @@ TEST(SpaceLedgerTest, OverwritesUseTheCapacityOfAPartitionedBlockServer) {
   cluster.expect_contents(file);
 }
 
+// A widening needs sectors outside the work area of the disk that it adds.
+TEST(SpaceLedgerTest, PreallocatedWritesLeaveTheMarginForAWidening) {
+  CapacityCluster cluster;
+  ModelFile file = cluster.create_file();
+  const uint64_t size = cluster.fetch_usage().total_bytes / 2;
+  ASSERT_OK(cluster.try_allocate(file, {0, size}));
+  cluster.fill_free_space();
+  // The node narrows its regions, and no block server can copy them.
+  SimulatedNetwork& network = cluster.get_simulator().get_network();
+  const std::string& host = cluster.get_block_server(5).get_host();
+  network.partition(cluster.get_node().get_host(), host);
+  partition_last_block_server(cluster);
+  ASSERT_EQ(cluster.extend_file(file, size / 2), size / 2);
+
+  TestNode& node = cluster.get_node(1);
+  const NodeContext& context = node.get_instance().get_context();
+  space::SpaceClient client(context, context.membership);
+  proto::SpaceReserveRequest request;
+  request.set_uses_preallocation(true);
+  request.set_required_bytes(size);
+  request.set_attempt(1000);
+  ASSERT_GT(node.get_process().run(client.call<proto::SpaceReserveReply>(request)).layouts_size(), 0);
+  const proto::SpaceStatusReply status = cluster.fetch_status();
+  ASSERT_GT(status.compaction_region_count(), 0);
+  // The reserve is 1/32 of a disk, and its work area half of that.
+  for (const proto::SpaceDiskStatus& disk : status.disks())
+    EXPECT_GT(disk.capacity_bytes() - disk.used_bytes(), disk.capacity_bytes() / 36);
+}
+
 TEST(SpaceLedgerTest, ReclamationBeyondTheFreeSpaceAwaitsOnlyARecentlyFailedDisk) {
   CapacityCluster cluster({.disk_size = 8 * kMiB});
   // The final balance never rules a preallocated write out, so only the disk decides.
