@@ -12,6 +12,7 @@ fault misses its target. All processes, mounts and namespaces end with this scri
   slow-link                The link of one node has 1 MB/s.
   slow-cpu                 The processes of one node run for 20 ms in every 200 ms.
   flap-short, flap-long    The link of one node is down and up for 1 s, or 5 s, in turn.
+  flap-metanode            As flap-short, on the metanode of the checkpoint.
 """
 
 import argparse
@@ -110,8 +111,7 @@ class FaultInjector:
                           (partial(self.cluster.send_signal, name, signal.SIGCONT), 0.02))
         return [name]
 
-    def flap_link(self, seconds: float) -> list[str]:
-        name = self.writer
+    def flap_link(self, seconds: float, name: str) -> list[str]:
         self.repeat_steps((partial(self.cluster.add_to_set, "offline", [name]), seconds),
                           (self.cluster.restore_links, seconds))
         return [name]
@@ -142,8 +142,10 @@ def parse_fault(name: str) -> Fault:
         "cut-all": Fault(name, lambda injector: injector.cut_links(True), CUT_SECONDS),
         "slow-link": make_slow_fault(FaultInjector.limit_link, 20),
         "slow-cpu": make_slow_fault(FaultInjector.limit_cpu, 20),
-        "flap-short": make_slow_fault(lambda injector: injector.flap_link(1), 20),
-        "flap-long": make_slow_fault(lambda injector: injector.flap_link(5), 30)}
+        "flap-short": make_slow_fault(lambda injector: injector.flap_link(1, injector.writer), 20),
+        "flap-metanode": make_slow_fault(
+            lambda injector: injector.flap_link(1, injector.find_metanode()), 30),
+        "flap-long": make_slow_fault(lambda injector: injector.flap_link(5, injector.writer), 30)}
     if name not in faults:
         raise argparse.ArgumentTypeError(f"unknown fault {name}")
     return faults[name]

@@ -1,5 +1,6 @@
 // Partitions between the nodes, all of which reach the managers and block servers.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster_scenario.h"
 
@@ -63,6 +64,18 @@ TEST_P(RackPartitionTest, OneReportExpelsTheWholeSmallerSide) {
   GetParam() % 2 == 0 ? start_calls(0, 20) : start_calls(20, 0);
   checker_.run_for(9500ms);
   EXPECT_THAT(list_expelled_nodes(), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10));
+}
+
+// Expected failure. See docs/known-issues.md.
+TEST_P(RackPartitionTest, OneReportExpelsTheSmallerSideBesideANodeThatReachesBoth) {
+  for (size_t inside = 0; inside < 8; ++inside) {
+    for (size_t outside = 8; outside + 1 < kTotalNodeCount; ++outside) break_link(inside, outside);
+  }
+  start_calls(0, 20);
+  checker_.run_for(15s);
+  const std::vector<size_t> expelled_nodes = list_expelled_nodes();
+  EXPECT_THAT(expelled_nodes, testing::Contains(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expelled_nodes.size(), 8), "expelled_nodes");
 }
 
 TEST_P(RackPartitionTest, SmallerSideRejoinsOnlyOnceItsLinksWork) {
