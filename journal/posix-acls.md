@@ -47,6 +47,9 @@ An ACL decides alone, so only the answer "no ACL" can go with a wrong mode. That
 
 Only the last was built. The check of a path inside a `getxattr` call counts as that call, and so keeps the race. The node repeats that check, so the result can only be a wrong refusal.
 
+The first remedy had a side effect, which a model-labelled independent test found. The invalidation makes the kernel drop the attributes of the LOOKUP that has brought the new ACL.
+After a remote `chown` and `setfacl` of a directory, the new owner's first `chmod` gave EPERM. The lookup of a node whose ACLs have changed now corrects the kernel's permissions first.
+
 ## Cost
 
 Counts for each call on a file three components deep, without an ACL, on a node that has not created it. The owner is root.

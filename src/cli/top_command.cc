@@ -168,7 +168,7 @@ void add_top_command(CLI::App& parent) {
   command.add_option("--sort", options->order, "The order of the rows (default wait)")
       ->check(CLI::IsMember({"wait", "bytes", "requests"}));
   command.add_option("--limit", options->max_row_count, "Print this many rows, or all for 0 (default 20)")
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::Range(0, INT32_MAX));
   set_action(command, [options] {
     if (options->get_interval() > fs::kMaxLoadInterval)
       throw CLI::ValidationError("--interval", "must be at most 60s");

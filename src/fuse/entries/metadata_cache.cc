@@ -118,8 +118,7 @@ MetadataCache::ObservedInode* MetadataCache::observe_inode(const KernelNode& nod
   const fuse_attr expected = encode_attributes(*cached).attr;
   const bool is_quiet = now >= suspension_end_ && now - kQuietDuration >= state.change_time;
   // The kernel fetches the ACLs later, and gets those of `node`.
-  const bool has_current_acls =
-      node.attributes.access_acl == cached->access_acl && node.attributes.default_acl == cached->default_acl;
+  const bool has_current_acls = !node.has_other_acls(*cached);
   const bool is_current =
       (has_current_acls && get_structure_bytes(attributes) == get_structure_bytes(expected)) ||
       !GYREFS_GUARD(kernel_reply_comparison);

@@ -201,3 +201,17 @@ def test_named_user_writes_within_the_quota_of_the_owner(cluster):
     accounts = json.loads(run_gyrefs("quota", "show", local, "--json").stdout)["accounts"]
     assert [account["bytes"]["used"] for account in accounts if account["kind"] == "user"
             and account["id"] in (USER_ID, OTHER_USER_ID)] == [4096]
+
+
+@pytest.mark.parametrize("create_inode", [os.mkdir, os.mkfifo, os.mknod])
+def test_new_owner_can_change_an_inode_whose_acl_has_changed_too(cluster, create_inode):
+    """These calls send only a LOOKUP before the kernel checks the owner."""
+    local, remote = cluster.mounts
+    calls = [(os.chmod, 0o700), (os.utime, (1, 1)), (os.setxattr, ACCESS_ACL, encode_acl())]
+    for index, (function, *arguments) in enumerate(calls):
+        name = str(index)
+        create_inode(remote / name)
+        os.stat(local / name)
+        os.chown(remote / name, USER_ID, -1)
+        os.setxattr(remote / name, ACCESS_ACL, encode_acl(users=[(OTHER_USER_ID, 5)]))
+        assert run_call(local, User(USER_ID), 0, function, name, *arguments) is None
