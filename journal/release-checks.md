@@ -26,7 +26,7 @@ times, failure groups, clock slew, lone migration and version number of `d6fd493
 | Migration of full metadata areas | 1 | Its cleanup failed on the immutable mount point. | 0 with `chattr -i` |
 | An unreadable row during a rebuild | 1 | It stops a block server with SIGTERM, which now defers the rebuild by 15 minutes. | 0 with SIGKILL |
 | A move of an empty shard | Could not run | It needs a catch-up without a manager, which is now refused. | 0 with a manager. That is weaker, because the rebuild can then precede the move. |
-| A start with a formerly full disk, and without a current one | **1** | The outdated disk is `unconfirmed`. `d6fd493` started. That is the price of the [stamps](../docs/internals/disk-stamps.md#starts-without-a-leader), and a known issue. | |
+| A start with a formerly full disk, and without a current one | **1** | The outdated disk is `unconfirmed`. `d6fd493` started. That is the price of the [stamps](../docs/internals/disk-stamps.md#starts-without-a-leader), and a known issue. | 0 once the third server starts, on its disk or on a zeroed one, as `status` advises |
 | SQLite in WAL mode; `mpirun` with `TMPDIR` on the mount | **1** | No writable shared mappings, a known issue | |
 | A read-only shared mapping | **1** | It needs `allow_read_only_mappings`, which is off by default. | |
 | `mv` of a file with an ACL | Could not run, then **1** | That binary has no ACLs. | 0 with them |
@@ -63,7 +63,12 @@ The committed images showed each format after a crash, also under a quota and in
 | `scripts/quickstart` in a new clone of `25baea2e` | Builds, and verifies every byte |
 | The 17 tests of `scripts/check-systemd`, with the Debian package of the CI run in a new Debian 12 root | All pass. |
 | `docs/deployment.md` on four such containers with the example's addresses, and files as disks: format, units, both kinds of mount, the forecast cycle, a quota, a snapshot, scrub, fsck, and the removal of the package | Every command works as written. `cp` replaced `scp`. |
-| The RPM; other distributions | Not run |
+| `scripts/check-package bullseye trixie` with those packages: Debian 11 and 13, and the RPM on glibc 2.28 | All three verify a forecast cycle. |
+
+## The manual
+
+A script checked every link and anchor, and searched the code for each name in backticks, which includes the tests of the known issues. None was obsolete. The configuration keys, the options of the main commands and
+the JSON keys were compared with the program: two keys of `status` were missing, and the man page lacked five commands. The figures in `docs/internals` were compared only with each other and with `timeouts.h`.
 
 ## The goals for the known bugs
 
