@@ -5,8 +5,8 @@
 namespace gyrefs::fs {
 namespace {
 
-// A watcher is slow if this many consecutive answers have taken this long. One pause delays only the
-// announcements that are in flight.
+// A watcher is slow if this many consecutive answers have taken this long, or if such answers have lasted for
+// kMaxStalledDuration. One pause delays only the announcements that are in flight.
 constexpr uint32_t kSlowAnswerCount = 4 * SizeAnnouncer::kMaxPendingCount;
 constexpr Duration kSlowAnswerLatency = 50ms;
 // It is also slow once its stalls add up to kMaxStalledDuration, unless kStallRetention lies between them.
@@ -24,9 +24,12 @@ void WatcherDelays::record_announcement(const std::vector<Answer>& answers, cons
   std::vector<Incarnation> stalled_nodes;
   for (const auto& [node, latency] : answers) {
     if (latency >= kSlowAnswerLatency && latency != Duration::max()) {
-      ++slow_answer_counts_[node];
+      SlowAnswers& slow =
+          slow_answers_.try_emplace(node, SlowAnswers{.start_time = start_time}).first->second;
+      ++slow.count;
+      slow.end_time = end_time;
     } else {
-      slow_answer_counts_.erase(node);
+      slow_answers_.erase(node);
     }
     if (latency >= kStalledAnswerLatency) stalled_nodes.push_back(node);
   }
@@ -43,8 +46,10 @@ void WatcherDelays::record_announcement(const std::vector<Answer>& answers, cons
 std::vector<Incarnation> WatcherDelays::list_slow_watchers(const cluster::ClusterView& view,
                                                            size_t watcher_count) const {
   std::vector<Incarnation> nodes;
-  for (const auto& [node, count] : slow_answer_counts_) {
-    if (count >= kSlowAnswerCount) nodes.push_back(node);
+  for (const auto& [node, slow] : slow_answers_) {
+    const bool is_lasting = slow.count > SizeAnnouncer::kMaxPendingCount &&
+                            slow.end_time - slow.start_time >= kMaxStalledDuration;
+    if (slow.count >= kSlowAnswerCount || is_lasting) nodes.push_back(node);
   }
   if (!are_few_watchers(nodes.size(), watcher_count)) nodes.clear();
   if (stalls_.empty()) return nodes;

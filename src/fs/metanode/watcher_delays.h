@@ -22,7 +22,7 @@ class WatcherDelays {
 
   void record_announcement(const std::vector<Answer>& answers, const cluster::ClusterView& view,
                            TimePoint start_time, TimePoint end_time);
-  void remove_watcher(Incarnation node) { slow_answer_counts_.erase(node); }
+  void remove_watcher(Incarnation node) { slow_answers_.erase(node); }
   std::vector<Incarnation> list_slow_watchers(const cluster::ClusterView& view, size_t watcher_count) const;
 
  private:
@@ -32,8 +32,14 @@ class WatcherDelays {
     TimePoint end_time = TimePoint::min();
   };
 
-  // How many consecutive announcements each of these watchers has delayed.
-  std::map<Incarnation, uint32_t> slow_answer_counts_;
+  // The consecutive announcements that a watcher has delayed.
+  struct SlowAnswers {
+    uint32_t count = 0;
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
+  std::map<Incarnation, SlowAnswers> slow_answers_;
   // By Member::session_id, so that they outlast a lapse.
   std::map<uint64_t, Stalls> stalls_;
 };

@@ -1,6 +1,7 @@
 // One slow or flapping node among the ranks of a checkpoint, in simulated time.
 
 #include "file_system_fixture.h"
+#include "fs/metanode/watcher_delays.h"
 #include "simulation/kernel_sizes.h"
 
 namespace gyrefs::fs {
@@ -103,6 +104,17 @@ TEST_F(SlowWatcherTest, SlowLinkDelaysTheOtherRanksOnlyAtFirst) {
     network_.get_options().bytes_per_second_by_receiver.clear();
   };
   EXPECT_GE(measure_rate_share(limit_link), kMinRateShare);
+}
+
+TEST(WatcherDelaysTest, NamesAWatcherAfterTwoSecondsOfSlowAnswers) {
+  constexpr Duration kLatency = 200ms;
+  const cluster::ClusterView view;
+  WatcherDelays delays;
+  for (TimePoint time; time < TimePoint(2s); time += kLatency) {
+    EXPECT_THAT(delays.list_slow_watchers(view, 2), testing::IsEmpty());
+    delays.record_announcement({{1, 1ms}, {2, kLatency}}, view, time, time + kLatency);
+  }
+  EXPECT_THAT(delays.list_slow_watchers(view, 2), testing::ElementsAre(2));
 }
 
 TEST_F(SlowWatcherTest, RoleLeavesAMetanodeWhoseLinkFlaps) {
