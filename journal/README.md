@@ -191,7 +191,6 @@ Each is named in an entry, with its base commit.
 - [placement-model.patch](patches/placement-model.patch)
 - [posix-acls.patch](patches/posix-acls.patch)
 - [prefetch-medium-writes.patch](patches/prefetch-medium-writes.patch)
-- [reader-window-pin.patch](patches/reader-window-pin.patch)
 - [splice-cut-at-cached-size.patch](patches/splice-cut-at-cached-size.patch)
 - [stat-during-pending-write.patch](patches/stat-during-pending-write.patch)
 - [writable-shared-mappings.patch](patches/writable-shared-mappings.patch)

@@ -17,7 +17,7 @@ All figures are from a machine with a load average of 75 to 130 on 32 cores, and
 | The same with 4 MiB | 5.6, 4.1 |
 
 A larger window stops helping, because the writers take parts of it back before they are read, and each such hole costs another request. I expected the pin to remove the holes.
-It gained no more than the noise, and it delays writers by up to 50 ms, so it is only kept as `patches/reader-window-pin.patch`, on `4149b859`. There, about 250 reads still took over 3 ms. I did not find out why.
+It gained no more than the noise, and it delays writers by up to 50 ms, so it was left out at first. With it, about 250 reads still took over 3 ms. I did not find out why.
 
 The window is a quarter of the bytes read so far. A rank that reads its own region therefore revokes little of its neighbour's, and a reader that follows a log requests nothing beyond the known size.
 Reads above 128 KiB keep exact tokens, because one request already serves many bytes. The writers' rate fell by a quarter to 40% while the reader ran.
@@ -27,4 +27,16 @@ At a load average of 300, the old build took 59 s and the new one 9 to 15 s. The
 The reader still takes 10 to 30 times as long as without a conflict. Left to try: request the next window in the background, so that its wait overlaps with the reading of this one.
 
 A later run at a load average of 110 had 97 token requests, which took 3.4 s of the reader's 4.9 s in `read`. About 50 would cover the file without holes. The patch keeps its pin until a timer ends, even once the reader has left the window,
-so the reader's next request may wait for a writer that waits for that pin. That would explain why it gained nothing. Releasing the pin with the window is untried.
+so the reader's next request may wait for a writer that waits for that pin. That would explain why it gained nothing.
+
+## The pin, corrected
+
+That version had a second defect. A fetch of mappings covers more than its gap only under a new pin, which a waiting revoke prevents. So each read in a pinned window fetched its own mappings.
+The window's pin now covers the fetch, and ends when the reads leave the window, after twice the wait for its token, or after 50 ms. The two corrections were not measured apart.
+
+| Three alternating runs at a load average of 75 | Seconds for 64 MiB | Times the run without a conflict |
+|---|---|---|
+| Without the pin | 9.3, 4.9, 5.5 | 22, 13, 12 |
+| With it | 3.9, 2.7, 3.2 | 8.4, 7.4, 6.5 |
+
+A writer in the window waits for up to 50 ms longer. The writers' rate was not measured again.

@@ -16,6 +16,14 @@ Task<Result<std::vector<Mapping>>> fetch_committed_mappings(const NodeContext& c
 // Returns the size of the file with the dirty writes of all nodes. The caller may hold a data pin.
 Task<Result<uint64_t>> fetch_exact_size(const NodeContext& context, CachedInode& inode);
 
+// A range that small sequential reads have acquired ahead, and keep pinned for a short time.
+struct TokenWindow {
+  Range range;
+  token::TokenPin pin;
+  // Set when the reads have left `range`.
+  Event left;
+};
+
 // The read-ahead of data and mappings for one handle.
 struct ReadAheadState {
   AccessPattern pattern;
@@ -37,6 +45,7 @@ struct ReadAheadState {
   Range sequential_run;
   // Shared with the other handles of the file, from this one's first run of two reads on.
   std::shared_ptr<SequentialRuns> sequential_runs;
+  std::weak_ptr<TokenWindow> token_window;
   // The read-ahead ends here.
   uint64_t end_offset = kInfinity;
 };
@@ -54,6 +63,8 @@ class FileReader {
 
  private:
   Range select_token_range(const CachedInode& inode, Range range, const ReadAheadState& state) const;
+  // Returns a pin on at least `range`.
+  Task<std::shared_ptr<token::TokenPin>> pin_range(InodeReference inode, Range range, ReadAheadState& state);
   Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state);
   Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap, ReadAheadState& state);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
