@@ -57,3 +57,10 @@ The waits that 700 machines showed do not occur at this size, so their fixes rem
 
 The fixes for the first run of this size address waits that 64 machines do not have: the roles' way to a spare node, the leader's work for regions, the opens, and the metanode of the read-back.
 Did they remove those waits, and what sets the pace now? Do the deaths of the metanode and of the leader now cost seconds? The answer decides the last speed work before the release, and only this size has it.
+
+The read-back rose from 21.9 to 53.4 GB/s. The checkpoint did not gain: [where the time goes](where-the-time-goes.md). The cluster lived for 15 minutes.
+
+## 253 machines: what does the release gain over `d6fd493`?
+
+The two versions have met on separate machines only once, and the changes to weights, placement and reads after the last run apply only above 64 or 128 disks. What does each phase gain in alternating runs, and which share
+of the probe does it reach? Does a real power loss of the metanode's machine and of a storage machine keep every acknowledged byte? That procedure has failed twice, and should not fail on 700 machines.
