@@ -17,25 +17,6 @@ DiskMask DiskTopology::get_usable_disks(const std::vector<DiskId>& excluded_disk
   return disks;
 }
 
-DiskMask DiskTopology::get_nearby_disks(const std::string& host) const {
-  // On each side. The widest stripe can then avoid over half of these groups.
-  constexpr size_t kNearbyGroupCount = 24;
-  const size_t group_count = get_groups().size();
-  if (group_count <= 4 * kNearbyGroupCount) return {};
-  const std::vector<DiskEntry>& entries = view_.disk_table.entries;
-  const auto local_entry = std::ranges::find_if(entries, [&](const DiskEntry& entry) {
-    return entry.phase == DiskPhase::kActive && entry.address.host == host;
-  });
-  if (local_entry == entries.end()) return {};
-  const size_t max_distance = kNearbyGroupCount * entries.size() / group_count;
-  const size_t first_disk =
-      static_cast<size_t>(local_entry - entries.begin()) + entries.size() - max_distance;
-  DiskMask disks(entries.size());
-  for (size_t offset = 0; offset <= 2 * max_distance; ++offset)
-    disks[(first_disk + offset) % disks.size()] = true;
-  return disks;
-}
-
 bool DiskTopology::has_enough_groups(const DiskMask& disks) const {
   return get_shape(StripeClass::kWide, disks).data_shard_count > 0;
 }

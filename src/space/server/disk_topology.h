@@ -19,9 +19,6 @@ class DiskTopology {
   bool is_active(DiskId disk) const { return view_.disk_table.entries[disk].phase == DiskPhase::kActive; }
   // Returns the disks that are active, up and not in `excluded_disks`.
   DiskMask get_usable_disks(const std::vector<DiskId>& excluded_disks) const;
-  // Returns the disks whose ids are near that of a disk on `host`. The result is empty if `host` has none, or
-  // if they would be over half of the failure groups.
-  DiskMask get_nearby_disks(const std::string& host) const;
   // Returns true if `disks` span the failure groups of the narrowest stripe.
   bool has_enough_groups(const DiskMask& disks) const;
   // Returns the stripe of `stripe_class` on `disks`, whether or not they have space.

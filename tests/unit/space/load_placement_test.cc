@@ -274,50 +274,6 @@ TEST_F(LoadPlacementTest, KeepsThePeersOfEachOfManyWriters) {
   EXPECT_LT(peer_count / kManyNodeCount, 26);
 }
 
-// Node i runs on the host of disk i, in a cluster that is large enough to have distant disks.
-class NearbyPlacementTest : public LoadPlacementTest {
- protected:
-  static constexpr DiskId kManyDiskCount = 128;
-  static constexpr DiskId kMaxNearbyDistance = 24;
-
-  NearbyPlacementTest() {
-    SpaceClusterOptions options = make_grouped_options(kManyDiskCount, kManyDiskCount);
-    options.disk_size = 256 * kMiB;
-    options.configure_block_server = [](DiskId disk, BlockServerConfig& server) {
-      if (disk < kNodeCount) server.address.host = fmt::format("node-{}", disk);
-    };
-    start_cluster(options);
-  }
-
-  // Returns the disks of the regions in `writes`.
-  std::set<DiskId> list_written_disks() {
-    const RegionTableContents table = cluster->load_table();
-    std::set<DiskId> disks;
-    for (const StoredData& stored : writes) {
-      for (const Shard& shard : table.regions.at(stored.extents.front().region).layout.shards)
-        disks.insert(shard.disk);
-    }
-    return disks;
-  }
-
-  static bool is_distant(DiskId disk) {
-    return disk >= kNodeCount + kMaxNearbyDistance && disk < kManyDiskCount - kMaxNearbyDistance;
-  }
-};
-
-TEST_F(NearbyPlacementTest, StartsAdjacentWritersOnNearbyDisksThatAreNotBusy) {
-  set_cpu_loads(1, 0.3);
-  for (size_t node = 0; node < kNodeCount; ++node) writes.push_back(cluster->write(node, 2 * kMiB));
-  const std::set<DiskId> disks = list_written_disks();
-  EXPECT_EQ(std::ranges::count_if(disks, is_distant), 0);
-  EXPECT_GE(*disks.begin(), kBusyDiskCount);
-}
-
-TEST_F(NearbyPlacementTest, SpreadsTheLaterRegionsOfASingleWriterOverDistantDisks) {
-  while (sum_sizes(writes) < 128 * kMiB) writes.push_back(cluster->write(0, 2 * kMiB));
-  EXPECT_GT(std::ranges::count_if(list_written_disks(), is_distant), kManyDiskCount / 4);
-}
-
 TEST_F(LoadPlacementTest, RetiresOpenRegionsOnlyOnceWhenTheirMachinesBecomeBusy) {
   SpaceClusterOptions options = make_grouped_options(24, 24);
   options.disk_size = 256 * kMiB;
