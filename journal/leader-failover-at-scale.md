@@ -41,6 +41,33 @@ Neither change has been measured on 700 machines. The loss of a standby now stal
 
 Left: the replay of the region table took 13 serial steps with 1,617 page writes, and no region is granted before its end. A dead node's tokens are released only after its regions, which needs that table too.
 
+## A second run on 700 machines
+
+On `66134a06`, the metanode's machine was killed 18 s into a checkpoint, and the leader's at 31 s. By then the role had moved to the leader's machine. The median rank's longest call took 23 s, and the slowest 32 s.
+
+| Seconds after the kill | The metanode's machine | The leader's |
+|---|---|---|
+| New leader | | 3.3 |
+| Lapse | 4.2 | 6.1 |
+| Fence | 5.0 | 7.7 |
+| Metadata replayed, so a new metanode serves | 6.5 | 8.6 |
+| Recovered | 7.5 | 15.1 |
+| The last stalled write returns | Not before the next kill | 18 |
+
+**Serial confirmations.** After each recovery, the stalled writes returned at only 130 a second, while the metanode had idle cores and over 1,000 queued requests. It counted 1,019 confirmations.
+The first `stat` after a stall commits a time above that of nearly every waiting write. Each writer then sends a raised time, which the metanode confirmed with its sender while it held the inode lock: one round trip of 8 ms for each.
+
+| Option | Verdict |
+|---|---|
+| A request lease in that report | The lease of 1.3 s ends in a longer queue, and the confirmations then lengthen that queue. |
+| **One lock, concurrent confirmations and one commit for all waiting reports** | Chosen. 60 simulated writers finish within 15 round trips. |
+
+**Serial page reads.** The last recovery step waited 5 s for the region table, and the new leader counted 451 page reads. It loaded the open regions one at a time. It now reads the pages of 128 at once:
+600 simulated regions in 150 pages, with a round trip of 10 ms, take 235 ms and no longer 1,632 ms.
+
+Neither change has been measured on 700 machines. The rows down to the metadata replay are unchanged, so the target of 5 s will still be missed there, by 1.5 s for a metanode and by about 5 s for a leader,
+whose own log took until 9.5 s. The new leader's machine had no idle core from the election on.
+
 ## Two bugs in the join
 
 - **An extra member after a resignation.** A standby holds a join for 0.8 s, in case it wins an election. If the sender had joined and left meanwhile, and the leader then resigned, the standby admitted an incarnation without a process.

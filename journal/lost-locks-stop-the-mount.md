@@ -51,3 +51,8 @@ The commits are `78810eb3` (protocol) and `e38c06db` (mount).
 
 A lapse of the lease still fails the writable descriptors, so a writer keeps its lock but must reopen its file. To let a node resume, the server can hold the locks longer
 (`LockService::get_release_state`); a reclaim is already deferred while the old incarnation holds them, and calls already wait for it.
+
+## Simulation
+
+Only real mounts tested the stop and the timeout, and neither had a guard. `LostLockTest` runs the product's `LockHolderTable` and `LostLockMonitor` on simulated nodes. The search of `/proc`, the signals and the record file are replaced at link time,
+which needed no interface in the product. It detects the absence of seven guards, and found no bug. The request handlers are not part of it, so the second check before the reply to a read still has only system tests.

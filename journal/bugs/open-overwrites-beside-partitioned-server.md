@@ -29,3 +29,11 @@ on `8c58be53` repair the links at the first refusal, and wait 2 min after each r
 | 2 | None | At 30%, for data | Three in a row at 84%, with `df` 0 for 6 min |
 
 The runs ended there, so it is unknown whether the space returns without a deletion. The cause was not traced. Whether it occurs depends on the timing, so no test asserts it.
+
+### The cause
+
+5 of 40 seeds showed it. In each, the data mover had finished: at most 70 KB was recoverable. Each disk had 170 to 300 of its 1,024 sectors without file data, and `df` was 0, so the metadata pages had them.
+We infer that the flushes of the 12 KiB writes, which got no region, stored them in the block map, where five replicas take 3.3 times the space of a stripe.
+
+The metanode retries the packing of such data only when more arrives. A retry at each reclamation was tried and undone: it got a few rows each time, `df` stayed 0, and 5 of 40 seeds still failed.
+A fix has to lend the packing enough space to empty whole pages, and take their quota back. The disks of the test have 8 MiB; it is unknown how far real ones are affected.

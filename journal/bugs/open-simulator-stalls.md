@@ -88,3 +88,5 @@ The removal of the confirmations changed the simulator's timing, and all four se
 
 On 997d21df with `--lapses --idle-locks`. One link between two nodes stays broken. Every verdict goes against the same node, which resumes, repeats its call, and lapses again after 10 s, with a longer delay each time.
 One operation of that node lasts over 60 s. Without lapses, its first expulsion fails the call. The check exempts only the other end of the link, and was not changed. No fix was tried.
+
+A [later change](../broken-and-flapping-links.md) moves the role to a third user of the file. The case of only two users stays open.
