@@ -48,10 +48,10 @@ On `66134a06`, the metanode's machine was killed 18 s into a checkpoint, and the
 | Seconds after the kill | The metanode's machine | The leader's |
 |---|---|---|
 | New leader | | 3.3 |
-| Lapse | 4.2 | 6.1 |
-| Fence | 5.0 | 7.7 |
-| Metadata replayed, so a new metanode serves | 6.5 | 8.6 |
-| Recovered | 7.5 | 15.1 |
+| Lapse | 3.9 | 6.1 |
+| Fence | 4.6 | 7.7 |
+| Metadata replayed, so a new metanode serves | 6.1 | 8.7 |
+| Recovered | 7.1 | 15.1 |
 | The last stalled write returns | Not before the next kill | 18 |
 
 **Serial confirmations.** After each recovery, the stalled writes returned at only 130 a second, while the metanode had idle cores and over 1,000 queued requests. It counted 1,019 confirmations.
@@ -65,7 +65,7 @@ The first `stat` after a stall commits a time above that of nearly every waiting
 **Serial page reads.** The last recovery step waited 5 s for the region table, and the new leader counted 451 page reads. It loaded the open regions one at a time. It now reads the pages of 128 at once:
 600 simulated regions in 150 pages, with a round trip of 10 ms, take 235 ms and no longer 1,632 ms.
 
-Neither change has been measured on 700 machines. The rows down to the metadata replay are unchanged, so the target of 5 s will still be missed there, by 1.5 s for a metanode and by about 5 s for a leader,
+Neither change has been measured on 700 machines. The rows down to the metadata replay are unchanged, so the target of 5 s will still be missed there, by over 1 s for a metanode and by about 5 s for a leader,
 whose own log took until 9.5 s. The new leader's machine had no idle core from the election on.
 
 ## Two bugs in the join
