@@ -31,7 +31,7 @@ That `rm` now revokes the scanner's tokens, which probably explains its slower r
 
 ## Not built yet
 
-The rest of a scan's time is in FUSE requests, so 20,000 files/s need timeouts in the kernel. From reading the adapter:
+The rest of a scan's time is in FUSE requests, so 20,000 files/s need timeouts in the kernel, which [a later entry](kernel-cache.md) adds for attributes and names. From reading the adapter:
 
 - Attribute timeouts for directories remove the GETATTR of each path step, but `CallTimer`, `MountGuard::begin_path_step`, `EntryTracker::wait_before_retry` and `ThreadState::find_rename_source` all take that request for the start of a step.
   Without it, the lookups of two unrelated calls look like those of a rename. These need another signal first.

@@ -54,6 +54,10 @@ The disks were in memory, and the load was 60 to 111 on 32 cores, so only the co
 | Sum | 54.3 | 50.7 | 52.9 |
 | Requests other than READ and WRITE, with set-up | 385,738 | 183,559 | 186,995 |
 
+`bench/plans/daily.toml`, alternately, with the disks in memory and a load of 45 to 95. The sum of the jobs took 52.6 and 57.6 s without the cache, and 50.4 and 52.2 s with it.
+A repeated `stat` took 181 to 191 us against 4.1 us. The scans gained nothing measurable: 2,230 to 2,340 against 2,640 files/s for the first, and 7,780 to 8,120 against 8,570 for the second (one run with the cache).
+CephFS took 63.4 s for the jobs and ext4 7.2 s, in one run at a load of about 160.
+
 ## Checks
 
 The thresholds keep most tests from using a grant. So one build granted every entry at its first lookup, and directly after a change. With it, 110 tests of the differential checker, the namespace, authorization,
@@ -62,6 +66,9 @@ none of 203,530 results was outdated. `spec/kernel_cache.pml` models the orderin
 
 `metadata_cache_test.cc` runs `MetadataCache` and `EntryTracker` on simulated nodes, under a model of the kernel's inodes and entries in which the test decides when a thread applies a reply.
 Each of nine guards has a directed test. The random test (preempted readers, pauses of the daemon, six kinds of changes) detects only three of them, and found nothing in 6,000 changes.
+
+With the setting, 297 system tests of the namespace, permissions, ACLs, sizes, nested mounts, snapshots and the supervisor passed. So did 6,000 operations of fsx without mappings, and 125 and 142 rounds of the differential test, in a default and a buffered directory.
+fsx with mappings fails with ENODEV, because it maps a descriptor that is open for writing.
 
 ## Mistakes
 
@@ -75,4 +82,5 @@ Each of nine guards has a directed test. The random test (preempted readers, pau
 - **A default of on for physical machines.** It needs the caches to be dropped before a suspend, and a physical machine to test that.
 - **Cached small reads.** They need a grant for an open file. `lseek(SEEK_END)` then sends no request, so the daemon cannot keep it apart from the supervisor's size marker.
 - **READDIRPLUS.** It saves the last request of a scan only with entries for names that are used once, which is the rejected option above.
+  The first scan would not gain from it: its time is in the three requests to metanodes and the revoke of each file, which the [prefetch](directory-scans.md) already overlaps.
 - **Absent names.** With 30 ms, they would rarely be used twice.
