@@ -65,7 +65,7 @@ coherence and directory moves passed before that run's time limit, and so did 32
 none of 203,530 results was outdated. `spec/kernel_cache.pml` models the ordering rules. No test forces the race of a rename with an outdated cached source.
 
 `metadata_cache_test.cc` runs `MetadataCache` and `EntryTracker` on simulated nodes, under a model of the kernel's inodes and entries in which the test decides when a thread applies a reply.
-Each of nine guards has a directed test. The random test (preempted readers, pauses of the daemon, six kinds of changes) detects only three of them, and found nothing in 6,000 changes.
+Each of ten guards has a directed test. The random test (preempted readers, pauses of the daemon, six kinds of changes) detects only three of them, and found nothing in 6,000 changes.
 
 With the setting, 297 system tests of the namespace, permissions, ACLs, sizes, nested mounts, snapshots and the supervisor passed. So did 6,000 operations of fsx without mappings, and 125 and 142 rounds of the differential test, in a default and a buffered directory.
 fsx with mappings fails with ENODEV, because it maps a descriptor that is open for writing.
@@ -76,6 +76,8 @@ fsx with mappings fails with ENODEV, because it maps a descriptor that is open f
 - The first model had no counterexample without the pin, because each of its calls made a lookup. A `stat` of a working directory makes none.
 - The supervisor's invalidation seemed to cover a paused daemon. But a daemon that is paused between its lease check and the write of a LOOKUP reply creates the inode afterwards, with a timeout.
   An error from the supervisor would have failed a valid call, and a second reply would have needed its own ordering. The daemon now writes that reply from shared memory, where the supervisor clears its timeouts.
+- A comparison with tmpfs gave a false EACCES for the first call on a new mount, in three of about ten runs. The kernel's root has mode 0 until it applies a GETATTR reply, and the revocation of the first grant made it drop that reply.
+  The root now gets no grant before its first lookup. An ACL of the root had the same effect on every mount, without the cache.
 
 ## Not built
 

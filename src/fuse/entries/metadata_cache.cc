@@ -56,6 +56,8 @@ void MetadataCache::prepare_reply(const Request& request, Reply& reply) {
       !request.has_opcode(FUSE_SETLKW) &&
       environment_.runtime.get_time() >= request.thread->retry.get_request_time() + CallTimer::kStallDuration;
   if (has_stalled || has_error(reply, ESTALE)) suspend_grants();
+  has_root_permissions_ |=
+      request.has_opcode(FUSE_LOOKUP) && request.header.nodeid == FUSE_ROOT_ID && !request.is_from_agent;
   if (!reply.ok() || request.is_from_agent || !request.has_opcode(FUSE_GETATTR, FUSE_LOOKUP)) return;
   suspend_grants_after_move();
   if (request.has_opcode(FUSE_LOOKUP)) {
@@ -129,6 +131,7 @@ Duration MetadataCache::grant_attributes(const Request& request, const NodeRefer
                                          ObservedInode& state) {
   const InodeId inode = node->attributes.inode;
   const bool is_directory = S_ISDIR(node->attributes.mode);
+  if (node->id == FUSE_ROOT_ID && !has_root_permissions_ && GYREFS_GUARD(kernel_root_permissions)) return 0s;
   // KernelCache corrects the size of an open file, and relies on its requests.
   if (is_directory ? has_outdated_entries(inode) || has_unfinished_move(*node)
                    : GYREFS_GUARD(kernel_open_file) && files_.is_open(inode))

@@ -89,6 +89,9 @@ class MetadataCache {
   // The highest sequence number in the DirectoryMoves that have been seen.
   uint64_t move_sequence_ = 0;
   bool has_sweep_task_ = false;
+  // The kernel's root has no permissions until it applies a GETATTR reply, which a revocation would make it
+  // drop. A LOOKUP in the root follows such a reply.
+  bool has_root_permissions_ = false;
   // A drop handler can outlast this object.
   const std::shared_ptr<MetadataCache*> self_ = std::make_shared<MetadataCache*>(this);
   TaskGroup tasks_{environment_.tasks};

@@ -156,6 +156,14 @@ def test_owner_notice_keeps_the_acl_of_an_open_file(cluster):
         assert os.getxattr(descriptor, ACCESS_ACL) == acl
 
 
+def test_first_call_after_a_mount_uses_the_acl_of_the_root(cluster):
+    os.setxattr(cluster.mounts[0], ACCESS_ACL, encode_acl(users=[(USER_ID, 7)]))
+    cluster.terminate("node-1")
+    cluster.start("node-1")
+    with open_descriptor(cluster.mounts[1], os.O_PATH) as root, impersonate(User(USER_ID)):
+        os.mkdir("directory", dir_fd=root)
+
+
 def test_unnamed_file_inherits_the_default_acl(cluster):
     local, remote = cluster.mounts
     os.setxattr(remote, DEFAULT_ACL, encode_acl(users=[(USER_ID, 7)]))

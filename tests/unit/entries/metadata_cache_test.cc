@@ -173,6 +173,17 @@ TEST_P(MetadataCacheTest, ReplyFromBeforeAChangeGetsNoTimeout) {
   EXPECT_EQ(run_stat({.node_id = call.node_id}).attributes.at(0).uid, 7);
 }
 
+TEST_P(MetadataCacheTest, RevocationDoesNotDropTheFirstPermissionsOfTheRoot) {
+  // The node caches the attributes of the root.
+  for (int index = 0; index < 3; ++index)
+    ASSERT_OK(nodes_[0].run([](fs::FileSystem& fs) { return fs.get_attributes(kRootInode); }));
+  StatCall call;
+  run_call(call, [&] { return call.has_reply(); });
+  remote_.create_file("other");
+  kernel_.run_thread_step(call);
+  EXPECT_NE(kernel_.get_inode_attributes(FUSE_ROOT_ID).mode, 0);
+}
+
 TEST_P(MetadataCacheTest, EachStatOfAnOpenFileSendsARequest) {
   const NodeId id = fill_caches();
   kernel_.open_file(id);
