@@ -14,7 +14,7 @@ import pytest
 from disk_format_support import (FULL_FORMAT_1_IMAGE_PATH, FULL_FORMAT_1_IMAGE_SHA256, IMAGE_DIRECTORY,
                                  IMAGE_SHA256_BY_VERSION, extract_archive, extract_image)
 from harness import KIB, MIB, make_command, open_descriptor, run_gyrefs, wait_until, zero_file
-from make_format_image import describe_tree, make_contents
+from make_format_image import PROJECT_BYTE_LIMIT, SYNCED_SIZE, describe_tree, make_contents
 from system_calls import expect_error
 
 pytestmark = pytest.mark.on_device
@@ -35,6 +35,7 @@ STOPPED_IMAGE_SHA256_BY_VERSION = {1: "97412db4cf3e53a731e05987173f50711523b51d8
                                    2: "0ccb8f730ac0940cdf6133d55407df9fd73192ea4d0d65e04fca6ef6df8210ce",
                                    3: "9f8ff5f1041f874974ee078661cca081b944e09fc8fe93e95070ed8559f1a9db",
                                    4: "99baa433b3d767e55bbdd841fb61a264813913b145a8e2fd3e40bad1a79d3580"}
+FORMAT_5_IMAGE_SHA256 = "c504a54dcbdd719a44a2ea7900049ac9152ee42d492f42b5f393867d552a0241"
 SECTOR_SIZE = 4 * KIB
 
 
@@ -85,6 +86,37 @@ def test_cleanly_stopped_image_is_intact_and_takes_a_quota_and_a_snapshot(make_c
             os.write(descriptor, bytes(1))
     subprocess.run(["find", local, "-mindepth", "1", "-delete"], check=True)
     assert describe_tree(remote / ".snapshots/upgrade") == expected_files
+
+
+@pytest.mark.parametrize("lost_indices", [(), (0, 1)], ids=str)
+def test_image_of_format_5_keeps_its_snapshots_limits_and_policy(make_cluster, lost_indices):
+    cluster = make_cluster(start=False)
+    extract_archive(cluster, IMAGE_DIRECTORY / "version-5.tar.xz", FORMAT_5_IMAGE_SHA256)
+    cluster.up(nodes=2, address_generation=1, flush_interval="100ms")
+    local, remote = cluster.mounts
+    lost_names = [f"block-server-{index}" for index in lost_indices]
+    cluster.kill(*lost_names)
+    with open_descriptor(local / "buffered/unsynced", os.O_RDONLY) as descriptor:
+        assert os.pread(descriptor, SYNCED_SIZE, 0) == make_contents("synced", SYNCED_SIZE)
+        with expect_error(errno.EIO):
+            os.pread(descriptor, MIB, SYNCED_SIZE)
+    (local / "buffered/unsynced").unlink()
+    assert describe_tree(local) == load_description(cluster, "expected.json")
+    snapshot_files = load_description(cluster, "snapshot.json")
+    assert describe_tree(remote / ".snapshots/checkpointed") == snapshot_files
+    assert describe_tree(remote / "project/.snapshots/logged") == {
+        name: snapshot_files[f"project/{name}"] for name in ("changed", "removed")}
+    for name in lost_names:
+        cluster.start(name)
+
+    assert run_gyrefs("policy", "get", remote / "buffered").stdout == "write_mode=buffered\n"
+    with expect_error(errno.EDQUOT):
+        os.chown(remote / "empty", 1234, -1)
+    free_bytes = PROJECT_BYTE_LIMIT - (remote / "project/changed").stat().st_size
+    with open_descriptor(remote / "project/later") as descriptor:
+        assert os.write(descriptor, bytes(free_bytes)) == free_bytes
+        with expect_error(errno.EDQUOT):
+            os.write(descriptor, bytes(1))
 
 
 def fill_unwritten_sectors(disk_paths, has_valid_trailers):
