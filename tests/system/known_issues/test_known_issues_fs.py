@@ -5,17 +5,13 @@ import errno
 import os
 import sqlite3
 import stat
-import struct
 import subprocess
 
 import pytest
+from acl_support import ACCESS_ACL, encode_acl
 from harness import open_descriptor, wait_until
 from known_issue_fs_support import get_error_number
 from known_issue_support import mark_known_issue
-
-ACCESS_ACL = "system.posix_acl_access"
-# user::rw-, user:1234:rw-, group::---, mask::rw-, other::---
-ACL_VALUE = struct.pack("<I" + "HHi" * 5, 2, 1, 6, -1, 2, 6, 1234, 4, 0, -1, 16, 6, -1, 32, 0, -1)
 
 
 @pytest.mark.xfail(reason="the kernel reports neither the open of a FIFO nor an O_PATH descriptor",
@@ -69,7 +65,7 @@ def test_mount_point_can_be_removed_beside_a_copy_in_another_mount_namespace(mak
 def test_descriptor_shows_the_removal_of_an_acl_by_another_node(make_cluster):
     local_path, remote_path = make_cluster(nodes=2, block_servers=3, managers=1).get_paths("file")
     with open_descriptor(local_path) as descriptor:
-        os.setxattr(descriptor, ACCESS_ACL, ACL_VALUE)
+        os.setxattr(descriptor, ACCESS_ACL, encode_acl(users=[(1234, 6)]))
         os.getxattr(descriptor, ACCESS_ACL)
         os.removexattr(remote_path, ACCESS_ACL)
         assert get_error_number(os.getxattr, descriptor, ACCESS_ACL) == errno.ENODATA
