@@ -26,12 +26,15 @@ def fill_file_system(path):
 
 
 def test_added_disk_receives_old_data(make_cluster):
-    cluster = make_cluster(block_servers=6, disk_size="256MiB")
+    # With more than six disks, placement by load may intend a difference, which the rebalancer then keeps.
+    cluster = make_cluster(block_servers=5, disk_size="256MiB")
     # Each file is a region of its own, so shards are small against the disks.
     contents = {}
     for index in range(12):
         contents[str(index)] = write_file(cluster, str(index), 8 * MIB)
         run_gyrefs("scrub", cluster.config_path)
+    # The widening of regions that a late shard write has narrowed would also fill the added disk.
+    wait_for_widening(cluster)
     add_server(cluster)
 
     def is_balanced():
