@@ -64,6 +64,31 @@ The kernel ends the FUSE connection only with the last copy. That is its ordinar
 
 This reproduces the symptom. We have no record of the namespaces at the time of the observation, so it is the probable cause there.
 
+## Tests whose premise the product has removed
+
+One run of about 1,390 tests failed at `assert not all(grant.done() ...)`, directly after the kill of the leader. The leader no longer serves a token shard,
+so its death delayed no lock call, and the test had passed only because its last thread had not yet run. A sleep of 0.2 s before the assertion made it fail.
+We searched for more such tests. The machine had a load of 100 to 160 during most runs.
+
+| Method | Tests | Failures |
+|---|---|---|
+| Reading the tests of faults and commands, and the unit tests with threads or real time | | No further race that a run confirmed |
+| A trace function that sleeps for 50 to 300 ms before half of the lines of a test, at their first execution | 1,153 | `test_zombie` twice, and two [unexplained ones](#left) |
+| The same delay at the start of each thread and each job of an executor | 914 | None |
+| Stalls of each daemon, of up to 300 ms | 2,282 | One product bug, and one EIO while the machine was out of memory |
+| Stalls and delays at lines together | The tests of commands and POSIX calls | The test of rebalancing |
+
+| Test | Premise | What removed it | Remedy |
+|---|---|---|---|
+| Locks during a failover | The leader serves locks. | Token shards avoid the leader. | The surviving managers stay stopped until every call waits in the kernel. A handover first gives the new leader shards, and `inspect` verifies that. |
+| `test_zombie` | A write sends its data at once. | After about 1 s without a write, the node first needs new metadata credit, and the partition blocked that request. | Drop only large packets. 28 of 28 runs passed with delays from 0 to 5 s. |
+| An added disk receives old data | The rebalancer levels all disks to 5 points. | With seven disks it keeps the difference that the weights intend. One run ended at 5.5 points, beside a weight of 0.84. Widening had also filled the added disk without any rebalancing. | Six disks, on which weights have no effect, and no narrowed region at the addition. Under stalls, 2 of 19 runs missed the limit before, and 0 of 14 afterwards. |
+
+The product bug: a resumed node can start the update of a directory for a queued notice before it learns of its expulsion. The expulsion failed that update, which counted as a failure of the agent
+and was repeated only in the background. It is now repeated at once. Under stalls, 2 of 80 runs of the test failed before, and 0 of 200 afterwards.
+
+Reading found none of the last three. One pass with stalls finds a race of that frequency only by luck, so others probably remain.
+
 ## Rejected
 
 - A setting that disables the avoidance of slow disks. Only tests would use it.
@@ -75,3 +100,5 @@ This reproduces the symptom. We have no record of the namespaces at the time of 
   each failed once under those conditions, before the step that they test. The cause is not established, and each passed 5 further runs with stalls of 300 ms.
 - A few tests still need the test process to run within 1 or 2 s: `test_stalled_call_does_not_queue_behind_a_later_stall` and `test_append_detects_a_damaged_record`.
   Those with an `operation_timeout` of 2 s need that of their setup.
+- Two concurrent runs of `test_one_of_several_equal_renames_succeeds` got ENOMEM after about a minute, while the whole machine was several times slower than usual. A search of the mount tables that times out gives that error.
+  The cause is not established: 56 further runs passed, with delays, with stalls on 2 cores, or beside the continuous creation of mount namespaces.
