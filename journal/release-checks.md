@@ -1,7 +1,7 @@
 # Checks of release 0.5.0
 
 The unit and system tests run at each change. This entry lists the checks that do not: outside suites, earlier reproductions, upgrades and installation.
-All ran on one shared machine with 32 cores, at a load of 90 to 220, so none gives a rate. The judgements are model-labelled. The binary was `66134a06` unless a row names another.
+All ran on one shared machine with 32 cores, at a load of 80 and more, so none gives a rate. The judgements are model-labelled. The binary was `66134a06` unless a row names another.
 
 ## Outside suites
 
@@ -42,7 +42,7 @@ Of the 45 cases in `tests/system/known_issues`, 40 failed as expected and 5 pass
 | A deferred io_uring read | 9 of 9 | No fix was made, and why the bug does not show on this kernel was not examined. |
 | A mapping during truncation and growth; exchanges while agents are killed | 1 of 1 each | Random races whose causes are not fixed |
 
-Five rows without a test got a strict expected failure. Two rows left the list: [a failed format](bugs/failed-format-deletes-small-disk-file.md) is fixed, and
+Six rows without a test got a strict expected failure. Two rows left the list: [a failed format](bugs/failed-format-deletes-small-disk-file.md) is fixed, and
 [early replacements](disk-admission.md#replacements-before-the-end-of-a-rebuild) destroy nothing. An access time in the future is the result of a local disk too.
 
 ## Upgrades
@@ -70,10 +70,25 @@ The committed images showed each format after a crash, also under a quota and in
 A script checked every link and anchor, and searched the code for each name in backticks, which includes the tests of the known issues. None was obsolete. The configuration keys, the options of the main commands and
 the JSON keys were compared with the program: two keys of `status` were missing, and the man page lacked five commands. The figures in `docs/internals` were compared only with each other and with `timeouts.h`.
 
+## Repetition with all features
+
+The binary was `d0941380`, which has ACLs and the kernel cache. The machine ran out of memory for five minutes during the suites, with a load of up to 4,600. None failed.
+
+| Check | Default settings | `use_kernel_cache` |
+|---|---|---|
+| pjdfstest | All 8,798 pass. | All 8,798 pass. |
+| fsx, as above | 12 of 12 pass. | 12 of 12 pass. |
+| IOR and mdtest, as above | No error | Not run |
+| 44 of the reproductions: those under 25 s, the clock slew and the ACL | All exit with 0. | Not run |
+| `tests/system/known_issues` | 47 fail as expected. The last three tests of the table above pass again. | Not run |
+| `version-5.tar.xz`, written by this binary, with and without two disks | 40 of 40 runs pass. | Not run |
+
+The packages, `scripts/quickstart` and `run_migration.py` were not repeated with it. The scripts that need another kernel were not run at all.
+
 ## The goals for the known bugs
 
 | Goal | Result |
 |---|---|
 | Each loss that is no kernel limit is fixed or refused | **Missed.** The [known issues](../docs/known-issues.md#lost-data-and-wrong-results) still have rows. |
-| `src/fuse` is 2,000 lines shorter than the 17,140 of `d6fd493` | **Missed**: 16,646 lines at `66134a06` |
+| `src/fuse` is 2,000 lines shorter than the 17,140 of `d6fd493` | **Missed**: 16,646 lines at `66134a06`, and 17,527 with ACLs, `top` and the kernel cache |
 | Independent tests of [lost locks](test-of-lost-locks.md) and [swapped disks](test-of-swapped-disks.md) under load | Done on earlier commits, and not repeated here. The second found a loss, which was then fixed. |
