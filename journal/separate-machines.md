@@ -64,3 +64,8 @@ The read-back rose from 21.9 to 53.4 GB/s. The checkpoint did not gain: [where t
 
 The two versions have met on separate machines only once, and the changes to weights, placement and reads after the last run apply only above 64 or 128 disks. What does each phase gain in alternating runs, and which share
 of the probe does it reach? Does a real power loss of the metanode's machine and of a storage machine keep every acknowledged byte? That procedure has failed twice, and should not fail on 700 machines.
+
+## 700 machines: the release
+
+Does the checkpoint keep its rate to the end with the damped weights? Do a pause of 40 s and the power losses of the metanode and of a storage machine now cost seconds, with every byte verified?
+What does the placement on nearby disks gain for the terrain, which is the case for its lower durability? Smaller clusters showed neither the late collapse nor the stall of 32 s.
