@@ -15,6 +15,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Authorization at the metanode](authorization.md)
 - [The baseline](baseline.md)
 - [How the forecast benchmark measures](benchmark-method.md)
+- [The metanode behind a broken or flapping link](broken-and-flapping-links.md)
 - [Buffered files](buffered-files.md)
 - [Inspecting callers without blocking the event loop](caller-inspection.md)
 - [Errors and expulsion inside a node](cancellation-and-errors.md)
@@ -25,6 +26,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [The choice of shards in a large cluster](choice-of-shards.md)
 - [Settings that the cluster holds, and disk format 2](cluster-settings.md)
 - [Starting hundreds of machines at once](cold-start.md)
+- [The cold terrain read on 700 machines](cold-terrain-read.md)
 - [Small writes in a congested metadata area](congested-reservations.md)
 - [The speed of the forecast cycle after the exactness changes](cycle-regression.md)
 - [Damage beyond the fault tolerance, and its repair](damage-and-repair.md)
@@ -48,6 +50,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Fault tests with real processes](fault-testing.md)
 - [Deleting a large file](file-deletion.md)
 - [File times after a wrong clock](file-times.md)
+- [The first run on 700 machines](first-run-on-700-machines.md)
 - [Races in the system tests](flaky-tests.md)
 - [A node that keeps failing](flapping-nodes.md)
 - [Checksums of RPC frames](frame-checksums.md)
@@ -61,9 +64,11 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [What io_uring does to a direct I/O file](io-uring-requests.md)
 - [Attributes and names in the kernel's cache](kernel-cache.md)
 - [Wait cycles through kernel locks](kernel-wait-cycles.md)
+- [The late collapse of a checkpoint on 700 machines](late-collapse.md)
 - [A failed call has no later effect](late-effects.md)
 - [The cluster manager's lease](leader-election.md)
 - [The loss of the leader's machine](leader-failover-at-scale.md)
+- [Load by user and job](load-by-job.md)
 - [Starting and stopping a local cluster](local-cluster-launcher.md)
 - [File leases and locks on directories](local-kernel-locks.md)
 - [Lock calls after the loss of a node and a manager](lock-intents.md)
@@ -88,6 +93,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Spreading the pages of a large object](object-partitions.md)
 - [Observability](observability.md)
 - [Old kernels](old-kernels.md)
+- [Four stalls that stay open](open-stall-rows.md)
 - [The opens at the start of a job](open-storm.md)
 - [Messages ahead of shards](packet-classes.md)
 - [Page reads that block a notification](page-reads.md)
@@ -108,6 +114,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [The rebuild on separate machines](rebuild-on-many-machines.md)
 - [Recovering a region whose record is lost](record-recovery.md)
 - [One region table with live byte ranges](region-table.md)
+- [Checks of release 0.5.0](release-checks.md)
 - [Readers that survive an expulsion](reopened-files.md)
 - [Slow checkpoints after one stall of a block server](repeated-checkpoints.md)
 - [Request leases again, and an unknown outcome for aborted calls](request-leases.md)
@@ -186,12 +193,13 @@ Each is named in an entry, with its base commit.
 
 - [buffered-overwrite-check.patch](patches/buffered-overwrite-check.patch)
 - [data-plane-experiments.patch](patches/data-plane-experiments.patch)
-- [kernel-cache.patch](patches/kernel-cache.patch)
 - [leader-load-test.patch](patches/leader-load-test.patch)
+- [nearby-placement-model.patch](patches/nearby-placement-model.patch)
+- [nearby-placement.patch](patches/nearby-placement.patch)
 - [placement-model.patch](patches/placement-model.patch)
-- [posix-acls.patch](patches/posix-acls.patch)
 - [prefetch-medium-writes.patch](patches/prefetch-medium-writes.patch)
 - [splice-cut-at-cached-size.patch](patches/splice-cut-at-cached-size.patch)
 - [stat-during-pending-write.patch](patches/stat-during-pending-write.patch)
+- [weight-model.patch](patches/weight-model.patch)
 - [writable-shared-mappings.patch](patches/writable-shared-mappings.patch)
 - [write-path-experiments.patch](patches/write-path-experiments.patch)

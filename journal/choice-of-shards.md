@@ -2,7 +2,7 @@
 
 ## Problem
 
-A read of whole rows requests the 16 of 19 shards that it expects to be fastest. On [253 machines](slow-machines.md#what-is-left), 93% of the terrain's reads reconstructed, and on [700](where-the-time-goes.md) about all
+A read of whole rows requests the 16 of 19 shards that it expects to be fastest. On [253 machines](slow-machines.md#what-is-left), 93% of the terrain's reads reconstructed, and on [700](first-run-on-700-machines.md) about all
 of them, and 78% of the read-back's. A reader has about four samples of each disk, and none before its first read of a region. So its estimates are noise: it does not avoid the slow machines, and connects to all 19 disks of each region.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-700 two-core machines with 4 ranks each read a 200 GB file, 273 MiB each. 40 GB/s means 5.0 s. [The first run](where-the-time-goes.md) took 7.9 s, and a second one, of `66134a06`, 7.4 s (27.1 GB/s).
+700 two-core machines with 4 ranks each read a 200 GB file, 273 MiB each. 40 GB/s means 5.0 s. [The first run](first-run-on-700-machines.md) took 7.9 s, and a second one, of `66134a06`, 7.4 s (27.1 GB/s).
 In that run the read-back of 3 TB reached 53.4 GB/s, so the [shared fetches](shared-mapping-fetches.md) had removed its limit. The two reads differ as follows.
 
 | For the mean machine, second run | Terrain | Read-back |
@@ -84,12 +84,19 @@ The last three changes of the list have no measured gain.
 - We expected the ramp to be the latency of first packets, to be hidden by connecting ahead. The CPU samples showed saturation instead.
 - We expected the opens to wait for the recall from 700 closed writers. The metanode's latencies add up to only 0.1 s for each node.
 
-## What stands in the way of 40 GB/s
+## The result on 700 machines
 
-**None of these changes has been measured on 700 machines.** At the read-back's 122 MB/s, a machine's bytes take 2.3 s of the 5.0. The second run shows two costs that remain:
+One run of each build on the same machines, in this order. The probe's slowest machine needed 4.4 s for these bytes.
 
-- **The start.** Each node still sends three to five serial requests to one metanode, and one to the leader. That is an estimated 0.6 to 0.9 s at 0.15 s each, after 0.6 s in which no open had ended, for a reason that the samples do not show.
-- **The slowest machine.** It ended 1.6 s after the median, and that of the read-back took 1.46 times as long as the median. 38 of the terrain's last 70 machines lost over 15% of their CPU time to the hypervisor.
-  The probe's slowest machine needs 3.5 s for 273 MiB, with open connections and no metadata.
+| | With nearby placement (`d93158f4`) | Without (`3a780cc8`) |
+|---|---|---|
+| Duration; rate | 5.0 s; 40.2 GB/s | 6.2 s; 32.6 GB/s |
+| MB/s for each machine, from 20% to 80% of the bytes | 111 | 81 |
+| Median open | 0.39 s | 0.74 s |
+| 50% and 90% of the machines had finished after | 3.6 and 4.1 s | 4.6 and 5.2 s |
 
-So 3.5 s for that machine and 1.2 to 1.5 s for the start leave no margin.
+**Nearby placement is reverted all the same,** and kept as `patches/nearby-placement.patch`, which applies to `3a780cc8`. With 96 sources for a rebuild, the [model](../docs/durability.md) gives 16 + 3 stripes an annual loss
+probability of 6.0e-7 instead of 2.6e-9 (`bench/loss_probability.py --disk-counts 96`, for seven such clusters). With the metadata that is 9e-7 instead of 2.8e-7, which leaves no margin to one in a million.
+The gain is 1.2 s for each cycle, comes from connections that are unusually expensive in this tunnel, and was a loss of 9% on links alone.
+
+What remains is the start, in which each node sends three to five serial requests to one metanode, and the machines whose hypervisor takes their time: 66 of the last 70.

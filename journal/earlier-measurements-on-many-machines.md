@@ -25,7 +25,7 @@ With 4 + 2 coding, the mean link allows 84 MB/s of checkpoint for each machine.
 ### 700 machines
 
 Each machine has two cores, a node, a block server and four ranks. Three more have a manager and a [spare node](../docs/internals/metanode-role.md#spare-nodes) (`--separate-managers`). Processor speeds differ by up to
-a factor of 2. This is one run of `6038575b` with a first version of the spare nodes. [Where the time goes](where-the-time-goes.md) has its waits, its tail and its faults.
+a factor of 2. This is one run of `6038575b` with a first version of the spare nodes. [Where the time goes](first-run-on-700-machines.md) has its waits, its tail and its faults.
 
 | Measure | Duration | GB/s | Probe, GB/s | Of the probe | Target |
 |---|---|---|---|---|---|

@@ -75,4 +75,4 @@ Appends took 124 to 141 ms there, until the role left after about 9 s.
 | The CPU of the data machines | 64 machines reached 87 MB/s each with 0.3 idle cores, which would be 61 GB/s. The model needs 76 s for 90% of the machines even with appends of 50 ms. | A network without a tunnel in user space, which took three quarters of the busy time together with the kernel's threads |
 | The token server gets a request for each write. | 7,500 a second saturated its machine, and at 40 GB/s the ranks waited 6 to 10% of their time for it. | Several servers for the ranges of one file, or more cores |
 
-So on these machines, faster appends alone would give about 32 GB/s.
+From these figures we expected 29 GB/s, and 32 with faster appends. [The next run](where-the-time-goes.md) had 37.4, without a collapse: its ranks waited 1.3% of their time for regions instead of 6.5%.

@@ -28,7 +28,7 @@ This design has never run at the lab's size. Does the job of 3 TB and 200 GB com
 the connections and the slowest machines sets the pace with 2,800 ranks? Do a lapse, an expulsion, and the deaths of the metanode and of the leader each cost only seconds at the peak?
 The waits for sizes and appends grew from 64 to 253 machines, and first packets are delayed only above 256, so no smaller cluster answers this.
 
-It completes at 24.9 GB/s, which is 0.39 of the probe. [Where the time goes](where-the-time-goes.md) has the table and the causes. The cluster lived for 18 minutes, of which its start took 7.
+It completes at 24.9 GB/s, which is 0.39 of the probe. [Where the time goes](first-run-on-700-machines.md) has the table and the causes. The cluster lived for 18 minutes, of which its start took 7.
 
 A rehearsal on 24 machines also explained the unfinished power loss. It first freezes the programs, and the kernel cannot freeze a thread that waits for a frozen FUSE daemon.
 
@@ -58,14 +58,28 @@ The waits that 700 machines showed do not occur at this size, so their fixes rem
 The fixes for the first run of this size address waits that 64 machines do not have: the roles' way to a spare node, the leader's work for regions, the opens, and the metanode of the read-back.
 Did they remove those waits, and what sets the pace now? Do the deaths of the metanode and of the leader now cost seconds? The answer decides the last speed work before the release, and only this size has it.
 
-The read-back rose from 21.9 to 53.4 GB/s. The checkpoint did not gain: [where the time goes](where-the-time-goes.md). The cluster lived for 15 minutes.
+The read-back rose from 21.9 to 53.4 GB/s. The checkpoint did not gain: [its rate collapsed late](late-collapse.md). The cluster lived for 15 minutes.
 
 ## 253 machines: what does the release gain over `d6fd493`?
 
 The two versions have met on separate machines only once, and the changes to weights, placement and reads after the last run apply only above 64 or 128 disks. What does each phase gain in alternating runs, and which share
 of the probe does it reach? Does a real power loss of the metanode's machine and of a storage machine keep every acknowledged byte? That procedure has failed twice, and should not fail on 700 machines.
 
+GB/s of `8b5287c0` and `d6fd493`, in their order, with four ranks on each mount. The probe wrote 23.5 and read 18.6.
+
+| | New | Old | New | Old | New | Old |
+|---|---|---|---|---|---|---|
+| Checkpoint | 14.0 | 8.1 | 14.9 | 8.1 | 9.8 | 5.3 |
+| Cold terrain | 18.4 | 12.0 | 20.0 | 15.6 | **10.2** | 11.8 |
+| Read-back | 22.5 | 16.5 | 26.0 | 20.0 | 17.0 | 12.9 |
+| CPU s/GB of the daemons in the checkpoint | 6.2 | 8.3 | 5.9 | 8.1 | 6.2 | 9.1 |
+
+Both versions slowed in the last pair. The steady rate of the new reads did not, so that was their tail. In its checkpoint, the announcement to the monitor took 50 ms instead of 10 to 16.
+The power losses [kept every byte](where-the-time-goes.md#faults). The cluster lived for 22 minutes, of which we wasted 6: a series that started right after another one joined the old one's rendezvous, and nobody looked at its log.
+
 ## 700 machines: the release
 
 Does the checkpoint keep its rate to the end with the damped weights? Do a pause of 40 s and the power losses of the metanode and of a storage machine now cost seconds, with every byte verified?
 What does the placement on nearby disks gain for the terrain, which is the case for its lower durability? Smaller clusters showed neither the late collapse nor the stall of 32 s.
+
+[It does](where-the-time-goes.md), at 37.4 GB/s. The faults cost 5 to 12 s, but the rate did not return after them. The cluster lived for 18 minutes.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On [700 machines](where-the-time-goes.md#the-read-back), the read-back of 3 TB ran at 21.9 GB/s on machines that were 68% idle. Each read asked the metanode for its mapping, and waited 300 ms there.
+On [700 machines](first-run-on-700-machines.md#the-read-back), the read-back of 3 TB ran at 21.9 GB/s on machines that were 68% idle. Each read asked the metanode for its mapping, and waited 300 ms there.
 On one machine, the read-back of 250-byte records by 22 mounts of 32 ranks [had lost up to half of its rate](data-plane-cpu.md) since `d6fd493`.
 
 Both have one request for each read. In the small case the metanode's event loop is the limit in both versions: for the same 180,000 requests it used 2.6 to 2.8 s in `d6fd493`, and 3.2 to 3.3 s in `8ff06373`,

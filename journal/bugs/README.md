@@ -156,6 +156,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A block server overwrote the partition table of a reused disk](partitioned-disk-overwritten.md)
 - [`test_partly_failed_write_stores_a_prefix` failed on a new kernel build](partly-failed-write-test.md)
 - [A periodic signal kept a lock request waiting without limit](periodic-signal-restarts-lock-wait.md)
+- [Preallocated writes took the margin that the widening needs](preallocated-writes-take-the-margin.md)
 - [A prepared write waits for space twice](prepared-write-waits-for-space-twice.md)
 - [A manager from before a format writes its disk table into the new cluster](previous-manager-overwrites-disk-table.md)
 - [The daemon read the `/proc` of another PID namespace](proc-of-another-pid-namespace.md)
@@ -185,6 +186,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A repair changed the modification time of a damaged file](repair-changes-mtime.md)
 - [A repair could delete pages of the region table](repair-deletes-table-pages.md)
 - [A repair removed the names of intact files during a split](repair-during-split.md)
+- [A short repair ended before a replica asked for its merge](repair-ends-before-a-merge.md)
 - [A repair discarded data although its output was lost](repair-ignores-output-errors.md)
 - [Without a leader, a repair merges replicas while a node is mounted](repair-merges-beside-mounted-node.md)
 - [A repair skipped the disks that its configuration file lacked](repair-skips-unlisted-disks.md)
