@@ -73,8 +73,11 @@ A second checkpoint on a new cluster was limited to 62 s, and wrote 815 GB. It h
 | 28 s | The machine of the checkpoint's metanode loses power, with its manager and token server | 12.4 s | 8.8 GB/s | 0 | 5.3 s |
 | 48 s | A machine with a block server and four ranks loses power | 4.8 s | 13.6 GB/s | 0 | 4.5 s |
 
-**The rate did not return.** After the pause, the median append took 0.44 to 0.6 s instead of 0.1, and the job had 20 to 23 GB/s. After the power loss it had 14 to 18. A role ended on the machine of the leader, whose requests took 0.64 s.
-Why the appends slowed before any role was lost is not diagnosed. On 253 machines the rate stayed at 13 to 15 GB/s, as without faults.
+**The rate did not return.** After the pause, the median append took 0.44 to 0.6 s instead of 0.1, and the job had 20 to 23 GB/s. After the power loss it had 14 to 18.
+The stall had made the monitor's machine look idle, so the log's role went there at 16 s, and at 20 s to another manager's machine. That one had already been saturated without it, probably by the checkpoint's token server,
+as [once before](late-collapse.md). A commit took about 40 ms there instead of 16, and so did the announcement. The power loss then removed the only other spare node but the leader's, where the checkpoint's role ended.
+Ignoring the loads that are measured during a stall, or more cores for the managers, might avoid this. Neither was tried.
+On 253 machines the rate stayed at 13 to 15 GB/s, as without faults.
 
 The run of `66134a06` killed the metanode's machine and, 13 s later, the leader's, and calls took up to 32 s. [Two causes](leader-failover-at-scale.md) are fixed, but the leader's death has not been repeated at this size.
 
