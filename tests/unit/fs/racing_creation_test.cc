@@ -119,6 +119,22 @@ TEST_F(RacingCreationTest, ExistingNameIsReportedOnlyIfItsEntrySurvivesTheMetano
   EXPECT_EQ(observer_.run(look_up_checkpoint).value().inode, (*creation)->value().inode);
 }
 
+// A creation waits for an earlier creation of its name, but not for a rename.
+TEST_F(RacingCreationTest, ExistingNameIsReportedOnlyIfItsRenameSurvivesTheMetanode) {
+  metanode_.create_file("other");
+  partition_metanode_from_disks();
+  metanode_.start([](FileSystem& fs) {
+    return fs.rename(kRootInode, "other", kRootInode, "checkpoint", RenameMode::kReplace);
+  });
+  simulator_.run_for(100ms);
+  const auto creation = sender_.start(create_checkpoint);
+  simulator_.run_for(100ms);
+  metanode_.get_process().crash(CrashKind::kPowerLoss);
+  wait_until([&] { return creation->has_value(); });
+  ASSERT_OK(creation->value());
+  EXPECT_EQ(observer_.run(look_up_checkpoint).value().inode, (*creation)->value().inode);
+}
+
 TEST_F(RacingCreationTest, RetryAfterAFailoverReturnsTheFileThatItsFirstAttemptCreated) {
   metanode_.create_file("other");
   // The change takes effect, and then its reply is lost.
