@@ -127,6 +127,8 @@ std::optional<DiskId> MetadataReserver::find_congested_disk(MetadataUse use, con
       added_bytes[slot.disk] += static_cast<int64_t>(sum - account->stored_bytes);
   }
   for (const auto& [disk, byte_count] : added_bytes) {
+    // A hung disk still reports its usage, but the other replicas decide without it.
+    if (environment_.disk_directory.is_unavailable(disk)) continue;
     const auto usage = usages.find(disk);
     if (usage != usages.end() && is_congested(usage->second) &&
         byte_count > get_reservable_bytes(usage->second, use) &&
