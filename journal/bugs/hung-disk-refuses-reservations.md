@@ -1,0 +1,14 @@
+# A hung disk refused metadata reservations
+
+Seed 64000192 with `--delays`, on `0f6f36cf`, was the only failure among 7,050 new seeds of two builds. One disk took up to 11.6 s for each operation, and was hung from 5.6 s on.
+From 13 s on, five calls waited for 45 to 60 s, until their placement groups had left that disk.
+
+The hung server still answered, and reported its log as congested, because it could not free it. A client does not send a reservation that the last usage of a replica rules out, which saves a refusal.
+That check included disks that were out of service, although a majority would have granted the reservation without them.
+
+It now skips those disks. With the same events up to the hang, the longest call took 5 s. The seed itself gets another fault on later builds, so no test asserts this.
+
+Ignoring the usage of such a disk altogether also removed the stall. It was not chosen, because a new leader's replay reads the same usages before its view has any disk as up.
+So a hung disk whose log is nearly full may still stop calls that grow the metadata. That follows from the code.
+
+The same round disabled each of the 156 guards that are newer than `d6fd493`. One was missed: since a creation waits for an earlier one of its name, the test of `existing_name_durability` no longer reached that guard. A second test uses a rename.
