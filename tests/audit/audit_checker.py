@@ -169,9 +169,14 @@ def check_segment_file(file: str, calls: list[Call]) -> Iterator[str]:
 def check_positions(file: str, write_ends: list[tuple[Call, int]]) -> Iterator[str]:
     """Both bounds are equal if no other record lies between two appends through one descriptor."""
     record_ends = {append.value: end for append, end in write_ends}
+    # Each append at the size marker raises the kernel's cached size, at which the node's next one starts.
+    marker_ends = {(append.node, append.position) for append, _ in write_ends
+                   if (append.position or 0) > SIZE_MARKER}
     for append, end in write_ends:
-        if append.position is None or (append.method != LOCKED_APPEND
-                                       and append.position == SIZE_MARKER + (append.size or 0)):
+        if append.position is None:
+            continue
+        offset = append.position - (append.size or 0)
+        if append.method != LOCKED_APPEND and (offset == SIZE_MARKER or (append.node, offset) in marker_ends):
             continue
         min_position = (end if append.method == LOCKED_APPEND
                         else record_ends.get(append.previous_append, 0) + (append.size or 0))

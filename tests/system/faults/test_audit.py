@@ -181,6 +181,14 @@ def test_checker_rejects_snapshot_whose_files_have_no_common_instant():
     assert list_violated_promises(history) == {"P3"}
 
 
+@pytest.mark.parametrize("node, expected_promises", [("b", set()), ("a", {"B7"})])
+def test_checker_accepts_consecutive_positions_at_the_size_marker_only_on_one_node(node, expected_promises):
+    history = copy.deepcopy(VALID_HISTORY)
+    vars(history["first_append"]).update(node=node, position=SIZE_MARKER + 16)
+    vars(history["second_append"]).update(position=SIZE_MARKER + 36)
+    assert list_violated_promises(history) == expected_promises
+
+
 @pytest.mark.parametrize("fault_end, expected_violation_count", [(65, 1), (100, 0)])
 def test_checker_rejects_error_during_a_lapse(fault_end, expected_violation_count):
     faults = [Fault("pause b", 60, fault_end, ["b"])]
