@@ -114,6 +114,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [The rebuild on separate machines](rebuild-on-many-machines.md)
 - [Recovering a region whose record is lost](record-recovery.md)
 - [One region table with live byte ranges](region-table.md)
+- [Release audit](release-audit.md)
 - [Checks of release 0.5.0](release-checks.md)
 - [Readers that survive an expulsion](reopened-files.md)
 - [Slow checkpoints after one stall of a block server](repeated-checkpoints.md)

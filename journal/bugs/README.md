@@ -81,6 +81,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [`getcwd` failed for good after a rename during lookups of the old name](getcwd-fails-after-rename.md)
 - [A harmless `chmod` gave a group member ESTALE](group-member-gets-estale.md)
 - [A new daemon removed the holder file of a running one](holder-file-of-running-daemon.md)
+- [A hung disk refused metadata reservations](hung-disk-refuses-reservations.md)
 - [A log file on a hung disk blocked its daemon](hung-log-file.md)
 - [A write with `RWF_NOAPPEND` was appended](ignored-noappend-flag.md)
 - [The mount helper hung if its caller ignored SIGCHLD](ignored-sigchld-hangs-mount-helper.md)
