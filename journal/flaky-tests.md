@@ -102,3 +102,4 @@ Reading found none of the last three. One pass with stalls finds a race of that 
   Those with an `operation_timeout` of 2 s need that of their setup.
 - Two concurrent runs of `test_one_of_several_equal_renames_succeeds` got ENOMEM after about a minute, while the whole machine was several times slower than usual. A search of the mount tables that times out gives that error.
   The cause is not established: 56 further runs passed, with delays, with stalls on 2 cores, or beside the continuous creation of mount namespaces.
+  The two failed 34 s apart, at least 55 s after their starts, and their mounts had taken up to 11 s. That fits the [known issue](../docs/known-issues.md) of a loop whose calls each stall for over 1 s, here in the search.

@@ -113,7 +113,7 @@ after remote changes of mode and owner, and found none.
 - One run reported a block server that had died of SIGTERM directly after its start, before it had a handler. The fault injector now waits for the handler.
 - One run of `ranks` had six violations of B7: positions near 2^63 after unlocked appends during a lapse, which is a [known limit](../docs/known-issues.md#kernel-limits). The records were intact.
   The checker accepted only the size marker plus the append's own length. Each of the six was exactly the position of another append of that node plus that length, because each append raises the kernel's cached size.
-  The checker now accepts that too, and the same history passes. Nobody else has reviewed that change.
+  The checker now accepts that too, and the same history passes. Two other model-labelled reviews read that change, and found that it accepts only those exact sums.
 - One checkpoint did not start, because the first fault killed its node before its `mkdir`.
 - 26 clusters at once, beside other tests, exhausted the machine's memory. Of those runs, 25 timed out without a verdict. They were repeated on the same binary with five at a time, and are not counted above.
 
