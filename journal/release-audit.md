@@ -29,6 +29,7 @@ a read of all files on each node, and fsck. One machine ran everything, with Lin
 | Builds between them | 35 | 410 | 786,090 | 32 GB | 0 |
 | d0941380 | 16 | 188 | 363,423 | 15 GB | 0 |
 | 82ae5230 | 18 | 191 | 447,166 | 15 GB | 0, after a [correction of the checker](#failed-runs) |
+| 5d9c67f5, the same product code | 14 | 153 | 529,565 | 21 GB | 0 |
 
 The row of d0941380 has these pairs of scenario and mix, each for 60 s with `--time-scale 0.5`, and two runs of `timeouts` for 150 s, with `stalls` and `network`:
 
@@ -44,6 +45,7 @@ The row of d0941380 has these pairs of scenario and mix, each for 60 s with `--t
 The counters of the 14 short runs show 22 lapses, 21 resumptions, 14 expulsions, 29 snapshots, 1,053 refusals of quota credit, 6,300 entries in the kernel's cache, and 78 avoidances of a slow disk.
 The three runs of `timeouts` had 458 calls with EIO beside `stat` calls, which is the subject of b07fa174 and 0d71251f. No counter shows whether they reached those two races.
 The row of 82ae5230 repeats the short runs with other seeds. It adds two runs of `ranks`, and two of `metadata-full` with hung disks for 0a29ac74, the only change of the product between them.
+The last row repeats the short runs once more. The further programs below then passed too, with 48 faults.
 
 Further programs, which are not in the repository, compared the file system with a model. They found no violation with 59 faults on 82ae5230, or with 50 on d0941380, whose sizes were:
 
