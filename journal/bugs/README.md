@@ -250,6 +250,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A write-only descriptor relied on the size watch of another descriptor](size-watch-of-another-descriptor.md)
 - [A shutdown cut a slow split call short](slow-split-call-cut-by-shutdown.md)
 - [A smaller added disk got no data](small-disk-gets-no-data.md)
+- [The creation of a project's snapshot gave ENOTDIR after a concurrent deletion](snapshot-deleted-during-its-creation.md)
 - [`splice` ended at an obsolete size during a local truncation](splice-ends-at-an-obsolete-size.md)
 - [`splice` failed with EIO on a healthy node](splice-error-under-marker.md)
 - [The splice barrier missed a call whose descriptor was closed](splice-with-closed-descriptor.md)

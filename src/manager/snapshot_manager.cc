@@ -147,6 +147,8 @@ Task<Status> SnapshotManager::verify_directory(cluster::SnapshotId id, InodeId d
   proto::ReadSnapshotRequest request;
   request.set_snapshot(id);
   const auto reply = co_await fs::call_metanode<proto::ReadSnapshotReply>(context_, *inode, request);
+  // A concurrent deletion takes effect after the creation, as for the root directory.
+  if (get_view().snapshots.find_preserved(id) == nullptr) co_return Status();
   co_return fs::check_snapshot_root(directory, reply.ok() ? reply->record() : proto::Inode());
 }
 

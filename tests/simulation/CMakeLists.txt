@@ -37,6 +37,9 @@ add_test(NAME simulation_seed_14100841 COMMAND simulate --seeds 1 --seed 1410084
 add_test(NAME simulation_seed_19000608 COMMAND simulate --seeds 1 --seed 19000608)
 add_test(NAME simulation_seed_19009127 COMMAND simulate --seeds 1 --seed 19009127)
 add_test(NAME simulation_seed_19407074 COMMAND simulate --seeds 1 --seed 19407074 --wide-stripes)
+# The deletion of a snapshot of a project during its creation gave ENOTDIR.
+add_test(NAME simulation_seed_71005914
+         COMMAND simulate --seeds 1 --seed 71005914 --snapshots --lapses --timeouts)
 foreach(guard dead_token_retention append_sequence close_marker fence rebuild_gate
             revoke_flush silent_holder disk_sync write_log_wait write_replay
             write_sequence kept_extents background_repair)
