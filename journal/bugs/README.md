@@ -138,7 +138,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Open bugs of the membership and the network](open-membership-and-network.md)
 - [Overwrites get ENOSPC beside a block server that is cut off from the others (open)](open-overwrites-beside-partitioned-server.md)
 - [A manager from before a format installs its disk table](open-previous-manager-restores-disk-table.md)
-- [Six simulator seeds stall for 60 s (one is open)](open-simulator-stalls.md)
+- [Simulator seeds that stall for 60 s](open-simulator-stalls.md)
 - [An open without a recall omitted the write mode](open-without-recall-omitted-write-mode.md)
 - [An orphan from its holder's tick was not refused after a wraparound of the ids](orphan-after-id-wraparound.md)
 - [An orphan without a fork record wrote under a lost lock](orphan-without-fork-record.md)

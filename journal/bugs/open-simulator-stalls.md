@@ -1,4 +1,4 @@
-# Six simulator seeds stall for 60 s (one is open)
+# Simulator seeds that stall for 60 s
 
 Found by a run of 17,000 new seeds. A change of the code changes what a seed does, so all were diagnosed on 2e09b61. A temporary build recorded the source location
 and time of each `co_await` in the promise, and printed the stack of every suspended coroutine at given times. That does not change the events of a seed.
@@ -90,3 +90,12 @@ On 997d21df with `--lapses --idle-locks`. One link between two nodes stays broke
 One operation of that node lasts over 60 s. Without lapses, its first expulsion fails the call. The check exempts only the other end of the link, and was not changed. No fix was tried.
 
 A [later change](../broken-and-flapping-links.md) moves the role to a third user of the file. The case of only two users stays open.
+
+## The seeds of release 0.5.0
+
+One build of `0a29ac74` ran 20,500 new seeds in 21 combinations of modes. None lost data or gave wrong bytes. One gave a [false error](snapshot-deleted-during-its-creation.md), which is fixed. Two stall, also on `95826a67`, and are **not diagnosed**:
+
+| Command | What is known |
+|---|---|
+| `simulate --seeds 1 --seed 72003039 --lapses --idle-locks` | One of five block servers is cut off from both nodes, but not from the managers, 13 ms after the start. One operation waits for 60 s. No process logs anything. |
+| `simulate --seeds 1 --seed 72005494 --fill-metadata --lasting-slow-disk` | One operation waits for 60 s, with only the slow disk as a fault. It may be the [known wait](prepared-write-waits-for-space-twice.md) of that mode. |
