@@ -1,7 +1,85 @@
-# Measurements on one machine up to `d6fd493`
+# Measurements on one machine
 
-These tables were the manual's performance page. Only the first three sections measure a version with exact sizes. All later tables are of commit `6f252e7`,
+These tables were the manual's performance page. Only the first four sections measure a version with exact sizes. All later tables are of commit `6f252e7`,
 an ancestor of `d6dd66b`, and opened the checkpoint with `O_WRONLY`. The samples are in [results.csv](earlier-measurements/results.csv).
+
+## The runs of 0.5.0
+
+[Performance](../docs/performance.md) has the method and the commands. Each cell lists its runs in order, in MB/s, and each series had its own machine. Every byte was verified.
+
+| Series | Commit | Checkpoint, 16 mounts | Terrain | Read-back | 47,008-byte records | 2 x 16 ranks | 250-byte writes |
+|---|---|---|---|---|---|---|---|
+| 1, warm-up | `d6fd493` | 1,132 | 5,926 | 4,640 | 117 | 979 | 12.52 |
+| 1, warm-up | `ee28274a` | 1,630 | 7,253 | 4,921 | 147 | 1,864 | 16.25 |
+| 1 | `d6fd493` | 2,615; 2,755; 2,953 | 6,516; 6,585; 6,320 | 4,569; 4,733; 4,718 | 145; 145; 141 | 1,765; 1,470; 1,875 | 13.19; 11.95; 12.04 |
+| 1 | `ee28274a` | 3,647; 3,432; 3,854 | 7,273; 6,369; 7,819 | 5,432; 5,127; 5,543 | 163; 166; 175 | 1,958; 2,300; 2,498 | 16.08; 15.04; 15.58 |
+| 2 | `6a4cbf7` | 1,476; 692; 2,279 | 5,379; 1,477; 4,152 | 4,343; 1,031; 3,068 | 195; 25; 152 | 2,044; 848; 2,103 | |
+| 2 | `ee28274a` | 2,867; 3,879; 3,649 | 6,955; 7,151; 7,690 | 5,455; 5,652; 5,644 | 155; 185; 163 | 2,133; 2,746; 2,537 | |
+| 3 | `6a4cbf7` | 2,204; 2,662; 2,889 | 4,598; 5,126; 5,261 | 3,741; 4,190; 4,219 | 96; 127; 147 | 1,307; 1,636; 1,558 | |
+| 3 | `66134a06` | 2,580; 3,036; 3,344 | 5,642; 5,858; 5,434 | 4,191; 4,607; 4,899 | 138; 151; 159 | 2,041; 1,963; 2,214 | |
+
+The manual takes `6a4cbf7` from series 3, the earliest, because series 2 had no warm-up and was disturbed. The virtual CPUs waited for the host for 1, 906 and 34 s in the runs of `6a4cbf7`,
+and for 500, 40 and 5 s in those of `ee28274a`, against at most 11 s in series 1. The first two runs of `ee28274a` also ran the plans with CephFS.
+The first daily plan was killed after 265 s, before CephFS had a result, and may have left Ceph daemons running. The first forecast plan reached its timeout of 75 s before CephFS's terrain result.
+
+The single run of the daily jobs, in seconds:
+
+| Job | ext4 | GyreFS | With `use_kernel_cache` | Also buffered |
+|---|---|---|---|---|
+| `untar_tree` | 0.047 | 5.27 | 4.24 | 4.11 |
+| `scan_tree` | 0.025 | 2.78 | 0.78 | 0.72 |
+| `rsync_tree` | 0.133 | 5.99 | 5.64 | 5.87 |
+| `remove_tree` | 0.041 | 1.27 | 1.28 | 1.21 |
+| `import_numpy` | 0.490 | 3.98 | 1.45 | 1.44 |
+| `postprocess_netcdf3` | 0.084 | 5.02 | 4.93 | 4.31 |
+| `write_fortran_output` | 0.206 | 2.09 | 2.01 | 1.17 |
+| `update_workflow_database` | 0.247 | 4.75 | 4.12 | 4.11 |
+| `clone_and_build` | 0.534 | 3.86 | 2.77 | 3.18 |
+| `write_parallel_hdf5` | 0.069 | 2.40 | 2.04 | 1.04 |
+| `rotate_checkpoints` | 0.494 | 1.21 | 1.18 | 0.91 |
+
+### Earlier commits of 0.5.0
+
+`8f8775db` alternated with the previous release three times, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each run had new clusters with 6 block servers in `/dev/shm`
+and default settings. Figures are medians, with the range. The checkpoint of 16 mounts rose from run to run for both versions, while the machine's memory was still cold.
+
+| Measure | `d6fd493` | `8f8775db` | Target |
+|---|---|---|---|
+| Checkpoint of 4 GiB, 16 mounts, MB/s | 2,539 (1,503 to 3,122) | 3,027 (1,396 to 3,785) | 4,260, **missed** |
+| Its terrain read, MB/s | 6,227 (5,863 to 6,807) | 6,853 (6,483 to 7,531) | |
+| Its read-back, MB/s | 4,794 (4,575 to 5,019) | 5,680 (5,315 to 5,700) | |
+| CPU time of all daemons for such a checkpoint, s/GB\* | 6.7 (6.7 to 7.9) | 5.3 (5.1 to 6.2) | 4, **missed** |
+| Its rate under a quota, against that without\* | | 0.99 (0.87 to 1.05) | 0.97 |
+| Its rate with ten snapshots, against the run before them | | 1.09 (1.02 to 1.17) | 0.97 |
+| Checkpoint of 4 GiB, 2 mounts x 16 ranks, MB/s | 1,234 (973 to 1,489) | 2,475 (2,414 to 2,523) | 3,250, **missed** |
+| Its read-back, MB/s | 4,506 (4,268 to 4,624) | 4,720 (4,597 to 4,886) | |
+| Extending writes of 250 bytes per second, 22 mounts x 32 ranks | 46,000 (42,000 to 46,000) | 54,000 (52,000 to 64,000) | 100,000, **missed** |
+| Their read-back, MB/s | 19 (18 to 19) | 42 (39 to 45) | |
+| One writer that reads and writes 8 KiB in turn, MB/s; in `8f8775db` a [buffered file](../docs/buffered-files.md) | 13 (13 to 13) | 37 (34 to 38) | 100, **missed** |
+| The same for writes of 4 MiB | 753 (733 to 786) | 2,159 (1,965 to 2,276) | 2,000 |
+
+```sh
+gyrefs cluster up DIR --nodes 16 --disk-size 4GiB    # Or 2 nodes with --block-servers 6, or 22 nodes
+gyrefs bench forecast DIR/mnt/* --size 4GiB --json   # After one warm-up
+gyrefs bench forecast DIR/mnt/* --size 4GiB --terrain-size 0 --ranks-per-mount 16 --json
+gyrefs bench forecast DIR/mnt/* --size 40MiB --terrain-size 0 --ranks-per-mount 32 --no-log --min-region-size 200 --max-region-size 300 --json
+python3 bench/buffered_writes.py DIRECTORY
+sudo python3 bench/many_nodes.py open append --mount-counts 700 --directory /dev/shm --disk-size 2GiB
+sudo python3 bench/checkpoint_faults.py metanode leader rack leader+metanode partition
+```
+
+\* Of `d3893dae`, in an earlier series that ran `--phases checkpoint` alone and verified no data. The other rows verified every byte.
+
+These are single runs of `3f58fc79` on such a machine:
+
+| Measure | Result | Target |
+|---|---|---|
+| 64-byte appends per second, 700 mounts | 36,500 | 100,000, **missed** |
+| The last `open` of 700 mounts x 24 ranks, two runs | 4.0 and 3.03 s | 3 s, **missed** |
+| Longest call of a checkpoint on 256 mounts if the metanode, the leader or a rack loses power | 4.4, 2.6 and 4.3 s | 5 s |
+| The same for the leader and the metanode together | 5.2 s | 8 s |
+| The same if a third of the nodes cannot reach the others | 8.6 s | 10 s |
+| The rate of the others during 20 s with one slow link | 0.62 | 0.8, **missed** |
 
 ## Cost of the fixes since caab361
 
