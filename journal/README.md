@@ -41,7 +41,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Disk I/O without io_uring](disk-io.md)
 - [Outdated and foreign disks are detected by stamps](disk-stamps.md)
 - [Earlier measurements on separate machines](earlier-measurements-on-many-machines.md)
-- [Measurements on one machine up to `d6fd493`](earlier-measurements.md)
+- [Measurements on one machine](earlier-measurements.md)
 - [An unmounted daemon stops, and its mount point stays immutable](end-of-a-mount.md)
 - [Exact sizes and modification times](exact-sizes.md)
 - [Shorter stalls after the loss of a node](failover.md)
