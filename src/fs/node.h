@@ -55,7 +55,9 @@ class Node {
   // and returns its result once the lease is confirmed (I7). Fails with EIO at `deadline`, or if the session
   // ends first. A change has then taken effect already, or never does (I14).
   // After a lapse, `operation` runs again, and skips a change that has taken effect. One that has begun
-  // several changes fails instead. It may be a lambda coroutine. It may outlive the call, so it captures by
+  // several changes fails instead, and so does one with a deadline if the lapse has lost a claim. So an
+  // operation without a deadline, such as a release, must rely on a claim only through a handle.
+  // It may be a lambda coroutine. It may outlive the call, so it captures by
   // value.
   template <typename Operation>
   std::invoke_result_t<Operation, FileSystem&> run(Operation operation, TimePoint deadline) {

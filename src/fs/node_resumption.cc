@@ -80,7 +80,9 @@ Task<> Node::resume_session(NodeInstance& instance) {
     outcome.has_change_to_skip = outcome.state == ChangeOutcome::State::kApplied;
     if (outcome.has_change_to_skip) environment_.count_event("probe_change_applied_before_lapse");
     // A call does not say on which claim it relies.
-    if (outcome.state == ChangeOutcome::State::kUnknown || !has_all_claims) {
+    const bool may_lack_claim =
+        !has_all_claims && (call.deadline != TimePoint::max() || !GYREFS_GUARD(release_after_lost_claim));
+    if (outcome.state == ChangeOutcome::State::kUnknown || may_lack_claim) {
       environment_.count_event("unrepeatable_call_count");
       call.end();
     } else if (call.has_started) {

@@ -412,6 +412,23 @@ TEST_F(LapseTest, HandleExpiresIfAnotherNodeHasBegunToExecuteItsFile) {
   node_.write(other_inode, 1, "2");
 }
 
+TEST_F(LapseTest, ReleaseOfALockOutlastsTheLossOfAClaim) {
+  const InodeId locked = metanode_.create_file("locked");
+  ASSERT_OK(node_.run(make_lock(node_, locked)));
+  const auto claim = node_.run([&](FileSystem& fs) { return fs.claim_file(inode_, FileUse::kWrite); });
+  begin_lapse();
+  const auto execution =
+      observer_.run([&](FileSystem& fs) { return fs.claim_file(inode_, FileUse::kExecute); });
+  ASSERT_OK(execution);
+  network_.heal_all();
+  wait_until([&] { return get_counter("lapse_count") == 1; });
+  const token::FileLock unlock{.inode = locked, .family = token::LockFamily::kFcntl, .owner = 1};
+  EXPECT_ERROR(EIO, node_.get_process().run(node_.get_node().release_lock(unlock, simulator_.get_time())));
+  end_isolation();
+  simulator_.run_for(1s);
+  EXPECT_OK(observer_.run(make_lock(observer_, locked)));
+}
+
 TEST_F(LapseTest, IsolationOf40SecondsIsAnExpulsion) {
   ASSERT_OK(node_.run(make_lock(node_, inode_)));
   const auto request = make_lock(observer_, inode_, token::TokenMode::kWrite, &unset_cancellation_);
