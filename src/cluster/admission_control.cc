@@ -75,6 +75,23 @@ Duration AdmissionControl::get_rejoin_delay(uint32_t failure_count) const {
   return timing_.node.duration * (1 << std::min(failure_count - 2, kMaxDelayExponent));
 }
 
+// The other half covers a further failure during the resumption, which gets no new timeout.
+Duration AdmissionControl::get_max_session_delay(const Member& member) const {
+  Duration max_delay = Duration::max();
+  if (!GYREFS_GUARD(lapse_join_delay)) return max_delay;
+  for (const Incarnation incarnation : view_.list_session_members(member.session_id)) {
+    const Member& predecessor = view_.members.at(incarnation);
+    const auto lease = leases_.get_members().find(incarnation);
+    const Duration silence = lease != leases_.get_members().end() ? lease->second.silence : 0s;
+    const Duration remaining_time = predecessor.is_lapsed() ? *predecessor.expulsion_time - view_.lapse_clock
+                                                            : predecessor.expulsion_timeout - silence;
+    // A session that ends with its lease has nothing to resume.
+    if (remaining_time > 0s)
+      max_delay = std::min(max_delay, remaining_time - predecessor.expulsion_timeout / 2);
+  }
+  return std::max<Duration>(max_delay, 0s);
+}
+
 void AdmissionControl::extend_history(History& history, Duration delay) const {
   history.expiry_time = std::max(history.expiry_time, environment_.runtime.get_time() + delay +
                                                           kStableLeaseCount * timing_.node.duration);
@@ -104,16 +121,19 @@ Task<Duration> AdmissionControl::get_admission_delay(Member member) {
     history.first_uncounted = view_.next_incarnation;
     if (const Duration rejoin_delay = get_rejoin_delay(++history.failure_count); rejoin_delay > 0s) {
       environment_.count_event("delayed_join_count");
-      environment_.logger.warn("{} on {} has failed {} times in a row; it may join {} ms after its expulsion",
-                               key.first, key.second, history.failure_count, rejoin_delay / 1ms);
+      environment_.logger.warn(
+          "{} on {} has failed {} times in a row; it may join {} ms after its expulsion, or earlier to "
+          "resume",
+          key.first, key.second, history.failure_count, rejoin_delay / 1ms);
     }
   }
   const Duration rejoin_delay = get_rejoin_delay(history.failure_count);
   const TimePoint now = environment_.runtime.get_time();
   // The delay starts at the expulsion of the unresponsive incarnation, which is still to come.
-  const Duration delay = unresponsive != kNoIncarnation
-                             ? std::min(rejoin_delay, timing_.node.duration)
-                             : std::max(history.expulsion_time + rejoin_delay, now) - now;
+  const Duration remaining_delay = unresponsive != kNoIncarnation
+                                       ? std::min(rejoin_delay, timing_.node.duration)
+                                       : std::max(history.expulsion_time + rejoin_delay, now) - now;
+  const Duration delay = std::min(remaining_delay, get_max_session_delay(member));
   extend_history(history, delay);
   if (delay == 0s) history.admission_time = now;
   co_return delay;

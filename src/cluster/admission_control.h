@@ -48,6 +48,8 @@ class AdmissionControl {
   Task<bool> is_address_unreachable(Address address);
   // Returns the time from the last expulsion to the next admission.
   Duration get_rejoin_delay(uint32_t failure_count) const;
+  // Returns the longest delay that leaves the session of `member` half of its expulsion_timeout to resume.
+  Duration get_max_session_delay(const Member& member) const;
   void extend_history(History& history, Duration delay) const;
   void erase_expired_histories();
 

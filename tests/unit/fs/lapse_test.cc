@@ -429,6 +429,19 @@ TEST_F(LapseTest, ReleaseOfALockOutlastsTheLossOfAClaim) {
   EXPECT_OK(observer_.run(make_lock(observer_, locked)));
 }
 
+TEST_F(LapseTest, JoinDelayAfterRepeatedPausesExpelsNoNode) {
+  constexpr uint64_t kPauseCount = 8;
+  for (uint64_t index = 0; index < kPauseCount; ++index) {
+    node_.get_process().pause();
+    simulator_.run_for(5s);
+    node_.get_process().resume();
+    ASSERT_OK(node_.run(make_append("a")));
+    simulator_.run_for(5s);
+  }
+  EXPECT_EQ(get_counter("resumption_count"), kPauseCount);
+  EXPECT_EQ(get_leader().get_metrics().get_counter("delayed_join_count"), kPauseCount - 1);
+}
+
 TEST_F(LapseTest, IsolationOf40SecondsIsAnExpulsion) {
   ASSERT_OK(node_.run(make_lock(node_, inode_)));
   const auto request = make_lock(observer_, inode_, token::TokenMode::kWrite, &unset_cancellation_);
