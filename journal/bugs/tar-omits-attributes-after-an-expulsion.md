@@ -12,5 +12,11 @@ A `listxattr` or `getxattr` that is in progress during an expulsion fails with E
 
 ## Fix
 
-The backup procedure was wrong to rely on the exit code. docs/operations.md now says that any message of `tar` makes the backup invalid.
-The code is unchanged, so there is no new test. A repetition of read-only calls after the rejoin was not tried.
+At first only the manual changed: it says that any message of `tar` makes the backup invalid. That was no fix, because a script sees only the exit code.
+
+`FileReopener` repeated a request only if its inode had a read-only descriptor, and `tar` reads attributes by path. It now repeats each
+[query](../refresh-after-a-lapse.md) that names no descriptor, until its timeout. That includes the permission checks of the path.
+
+Cost: such a call waits for the next incarnation, where it used to fail at the expulsion. An outage beyond `operation_timeout` still gives EIO, and `tar` still only warns.
+
+Test: `test_queries_of_closed_files_outlast_expulsions`, which gets EIO from 5e99bc4a.

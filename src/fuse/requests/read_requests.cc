@@ -29,14 +29,6 @@ Task<Reply> read_page_data(const HandlerContext& context, const Request& request
   co_return data;
 }
 
-// After a lapse, FileReopener must check the size and the running programs first. It repeats the request.
-Task<Reply> read_page_data_in_one_incarnation(const HandlerContext& context, const Request& request) {
-  const Incarnation incarnation = context.node.get_incarnation();
-  Reply reply = co_await read_page_data(context, request);
-  if (incarnation == context.node.get_incarnation()) co_return reply;
-  co_return make_error(EIO, "the incarnation has ended during the read of a page");
-}
-
 // Returns the reply to a `transfer` of an unknown call, which has found `data`. See ShortReadTracker.
 Task<Reply> verify_continuation(const HandlerContext& context, const Request& request,
                                 const Transfer& transfer, fs::FileHandle file, BufferList data,
@@ -124,7 +116,7 @@ Task<Reply> begin_read(const HandlerContext& context, const Request& request, co
 }  // namespace
 
 // A further request does not wait for `reopener`: after its failure, the call would return a short count.
-Task<Reply> handle_read(const HandlerContext& context, const Request& request, FileReopener& reopener) {
+Task<Reply> handle_read(const HandlerContext& context, Request& request, FileReopener& reopener) {
   const Transfer transfer = context.calls.make_transfer(request);
   if (std::optional<Reply> reply = co_await context.calls.continue_read(request, transfer))
     co_return *std::move(reply);
@@ -143,13 +135,13 @@ Task<Reply> handle_lseek(const HandlerContext& context, const Request& request) 
 }
 
 // If the daemon stops after the check below, the supervisor fails the READ, and the kernel refuses the reply.
-Task<Reply> handle_page_read(const HandlerContext& context, const Request& request, SharedState& state,
+Task<Reply> handle_page_read(const HandlerContext& context, Request& request, SharedState& state,
                              FileReopener& reopener) {
   const auto input = request.get_argument<fuse_read_in>();
   const ExactSizePin pin = request.node->exact_size_pins.add_pin();
   // The pages are locked while the file is reopened, so that wait is part of the pending READ.
   const auto read = [&] {
-    return reopener.run_request(request, [&] { return read_page_data_in_one_incarnation(context, request); });
+    return reopener.run_request(request, [&] { return read_page_data(context, request); });
   };
   while (!context.tasks->is_cancelled()) {
     CO_ASSIGN_OR_RETURN(BufferList data, co_await context.cache.read_pages(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "fs/load_table.h"
 #include "fuse/channel/device.h"
 #include "fuse/requests/acl_requests.h"
@@ -41,6 +43,8 @@ class RequestServer {
   bool try_begin_reply(const Request& request);
   // Handles FORGET and INTERRUPT, which get no reply. Returns false for any other request.
   bool handle_one_way_request(const Request& request);
+  void interrupt_request(const Request& interrupt);
+  Task<> defer_interrupt(uint64_t unique);
   Task<Reply> handle_request(Request& request);
   Task<Reply> route_request(Request& request);
 
@@ -58,6 +62,8 @@ class RequestServer {
   uint64_t& read_bytes_ = context_.metrics.get_counter("read_bytes");
   uint64_t& write_bytes_ = context_.metrics.get_counter("write_bytes");
   uint64_t& io_error_count_ = context_.metrics.get_counter("io_error_count");
+  // The Request::cancellation of each request in progress, by its unique id.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Event>> cancellations_;
   int pending_release_count_ = 0;
   bool is_shutting_down_ = false;
   TimePoint last_accepted_request_time_;
