@@ -84,6 +84,9 @@ constexpr RetrySchedule kSlowRetry{200ms, 2s};
 
 // Leases.
 
+// The leader waits at most this much longer for a silent node whose kernel has many pages to drop.
+constexpr Duration kMaxInvalidationTime = 16s;
+
 // Returns how long a grantor must wait, on its own clock, for the end of a lease of `duration` on the
 // holder's clock. Covers a difference of 6% between the clock rates.
 constexpr Duration add_drift_margin(Duration duration) {
@@ -193,9 +196,11 @@ constexpr Duration get_max_stall_duration(const LeaseTiming& timing) {
   return election + report + expulsion + fence + disk_failover;
 }
 
-// 2.1 + 12.8 + 4.3 + 4.3 + 7.2 = 30.7 s. So a call outlasts such a recovery, and otherwise fails within 55 +
-// 4 s.
-static_assert(get_max_stall_duration(LeaseTiming(kDefaultLeaseDuration)) < kDefaultOperationTimeout);
+// 2.1 + 12.8 + 4.3 + 4.3 + 7.2 = 30.7 s, and 17 s more for the largest page cache. So a call outlasts such a
+// recovery, and otherwise fails within 55 + 4 s.
+static_assert(get_max_stall_duration(LeaseTiming(kDefaultLeaseDuration)) +
+                  add_drift_margin(kMaxInvalidationTime) <
+              kDefaultOperationTimeout);
 static_assert(kDefaultOperationTimeout + 2 * kMaxGracePeriod < kMaxSystemCallDuration);
 static_assert(add_drift_margin(kWriterRecallInterval) < kUnreportedWriteTimeout);
 static_assert(kMaxDiskLatency < kBulkStallTimeout && kBulkStallTimeout < kDefaultOperationTimeout);

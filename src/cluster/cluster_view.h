@@ -34,6 +34,16 @@ enum class MemberState : uint8_t {
 constexpr std::array kMemberRoleNames{"node", "manager"};
 constexpr std::array kMemberStateNames{"active", "expelled", "fenced", "metadata_replayed", "recovered"};
 
+// The time, beyond LeaseTiming::cache_margin, that a node needs to empty its kernel's caches. The leader
+// waits that much longer for a silent node.
+struct InvalidationTime {
+  Duration duration{};
+  // Rises with each change that the node requests.
+  uint64_t version = 0;
+
+  bool operator==(const InvalidationTime&) const = default;
+};
+
 struct Member {
   std::string name;
   MemberRole role = MemberRole::kNode;
@@ -47,6 +57,7 @@ struct Member {
   Duration expulsion_timeout{};
   // Set while it is lapsed: the ClusterView::lapse_clock at which it is expelled, unless it has a successor.
   std::optional<Duration> expulsion_time = std::nullopt;
+  InvalidationTime invalidation_time{};
 
   // It has ended, but its node may resume. It keeps its locks, open tokens, logs and sender states.
   bool is_lapsed() const { return expulsion_time.has_value(); }

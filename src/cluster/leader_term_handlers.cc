@@ -66,7 +66,10 @@ Duration LeaderTerm::accept_renewal(const proto::RenewMemberLeaseRequest& reques
   leases_.record_problem(incarnation, request.problem());
   if (request.is_waiting_for_kernel()) arbiter_.record_kernel_wait(incarnation);
   for (const Incarnation peer : request.stalled_peers()) arbiter_.report_stalled(incarnation, peer);
-  if (leases_.is_fencing() || request.has_has_resumed()) committer_.request_commit();
+  const bool has_new_invalidation_time = leases_.request_invalidation_time(
+      incarnation, {Duration(request.invalidation_time()), request.invalidation_time_version()});
+  if (leases_.is_fencing() || request.has_has_resumed() || has_new_invalidation_time)
+    committer_.request_commit();
   return duration;
 }
 

@@ -8,6 +8,12 @@
 
 namespace gyrefs::cluster {
 
+TimePoint MemberLease::get_invalidation_end() const {
+  // A member gives up its lease only after the invalidation.
+  if (end == TimePoint::min() || !GYREFS_GUARD(invalidation_wait)) return end;
+  return end + add_drift_margin(invalidation_time.duration);
+}
+
 LeaseTable::LeaseTable(const Environment& environment, const ClusterView& view, bool is_takeover)
     : environment_(environment),
       timing_(environment.config),
@@ -47,6 +53,7 @@ void LeaseTable::add_member(Incarnation incarnation, const ClusterView& view, Ep
   }
   MemberLease& lease = members_[incarnation];
   lease.role = member.role;
+  lease.invalidation_time = lease.requested_invalidation_time = member.invalidation_time;
   lease.acknowledged_epoch = acknowledged_epoch;
   lease.end = environment_.runtime.get_time() +
               add_drift_margin((is_manager ? timing_.leader : timing_.node).duration);
@@ -130,6 +137,22 @@ void LeaseTable::record_program_version(Incarnation incarnation, const std::stri
     entry->second.program_version = version;
 }
 
+bool LeaseTable::request_invalidation_time(Incarnation incarnation, InvalidationTime time) {
+  const auto entry = members_.find(incarnation);
+  if (entry == members_.end() || time.version <= entry->second.requested_invalidation_time.version)
+    return false;
+  entry->second.requested_invalidation_time = {
+      std::clamp(time.duration, Duration::zero(), kMaxInvalidationTime), time.version};
+  return true;
+}
+
+bool LeaseTable::is_waiting_for_invalidation() const {
+  const TimePoint now = environment_.runtime.get_time();
+  return std::ranges::any_of(members_, [now](const auto& entry) {
+    return now >= entry.second.end && now < entry.second.get_invalidation_end();
+  });
+}
+
 Duration LeaseTable::renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch,
                                 TimePoint leader_lease_end) {
   LeaseState& lease = disk_leases_.at(disk);
@@ -169,7 +192,7 @@ void LeaseTable::advance_renewal_ages(Duration elapsed) {
   term_age_ += elapsed;
   for (auto& [incarnation, lease] : members_) {
     lease.silence += elapsed;
-    if (now < lease.end) continue;
+    if (now < lease.get_invalidation_end()) continue;
     if (lease.is_superseded) request_expulsion(incarnation, "its process has joined again");
     const bool is_first_renewal = !lease.has_renewed && lease.role == MemberRole::kNode;
     if (lease.silence >= (is_first_renewal ? first_renewal_timeout_ : timing_.node.duration))
@@ -180,7 +203,7 @@ void LeaseTable::advance_renewal_ages(Duration elapsed) {
 }
 
 bool LeaseTable::is_ready_for_expulsion(const MemberLease& lease) const {
-  return !lease.expulsion_reason.empty() && environment_.runtime.get_time() >= lease.end;
+  return !lease.expulsion_reason.empty() && environment_.runtime.get_time() >= lease.get_invalidation_end();
 }
 
 Epoch LeaseTable::get_enforced_epoch() const {
@@ -199,8 +222,9 @@ bool LeaseTable::has_pending_changes(const ClusterView& view) const {
   const Epoch enforced_epoch = fences_.empty() ? 0 : get_enforced_epoch();
   return std::ranges::any_of(fences_,
                              [&](const auto& entry) { return entry.second.epoch <= enforced_epoch; }) ||
-         std::ranges::any_of(members_,
-                             [&](const auto& entry) { return is_ready_for_expulsion(entry.second); });
+         std::ranges::any_of(members_, [&](const auto& entry) {
+           return is_ready_for_expulsion(entry.second) || entry.second.has_uncommitted_invalidation_time();
+         });
 }
 
 void LeaseTable::update_view(ClusterView& view) const {
@@ -209,7 +233,11 @@ void LeaseTable::update_view(ClusterView& view) const {
     if (fence.epoch <= enforced_epoch) view.members.at(incarnation).state = MemberState::kFenced;
   }
   for (const auto& [incarnation, lease] : members_) {
-    if (is_ready_for_expulsion(lease)) view.members.at(incarnation).state = MemberState::kExpelled;
+    if (is_ready_for_expulsion(lease)) {
+      view.members.at(incarnation).state = MemberState::kExpelled;
+    } else if (lease.has_uncommitted_invalidation_time()) {
+      view.members.at(incarnation).invalidation_time = lease.requested_invalidation_time;
+    }
   }
   disks_.update_view(view);
 }
@@ -222,8 +250,15 @@ void LeaseTable::record_commit(const ClusterView& view) {
     const auto lease = members_.find(incarnation);
     if (member.state == MemberState::kActive) {
       // A new member starts with this view or a later one.
-      if (lease == members_.end()) add_member(incarnation, view, view.epoch);
+      if (lease == members_.end()) {
+        add_member(incarnation, view, view.epoch);
+      } else {
+        lease->second.invalidation_time = member.invalidation_time;
+      }
     } else if (lease != members_.end()) {
+      const TimePoint lease_end = lease->second.end;
+      GYREFS_CHECK_INVARIANT(
+          I7, lease_end == TimePoint::min() || now >= lease_end + member.invalidation_time.duration);
       const bool is_forced = lease->second.expulsion_reason != kLeaveReason;
       environment_.logger.log(is_forced ? spdlog::level::warn : spdlog::level::info,
                               "{} {} (incarnation {}) in epoch {}: {}",

@@ -43,6 +43,15 @@ struct MemberLease : LeaseState {
   std::string program_version;
   // That of its last renewal. See Membership::set_problem.
   std::string problem;
+  // The committed Member::invalidation_time, and the newest one that the member has requested.
+  InvalidationTime invalidation_time;
+  InvalidationTime requested_invalidation_time;
+
+  // Returns the time from which the member's kernel has no cached pages.
+  TimePoint get_invalidation_end() const;
+  bool has_uncommitted_invalidation_time() const {
+    return requested_invalidation_time.version > invalidation_time.version;
+  }
 };
 
 // The leases of the active members and of the block servers during one term, and the progress of fencing.
@@ -78,6 +87,10 @@ class LeaseTable {
   Duration renew_member(Incarnation incarnation, Epoch view_epoch, TimePoint leader_lease_end);
   Duration renew_disk(DiskId disk, const DiskReport& report, Epoch fence_epoch, TimePoint leader_lease_end);
   void record_program_version(Incarnation incarnation, const std::string& version);
+  // Returns true if `time` needs a commit.
+  bool request_invalidation_time(Incarnation incarnation, InvalidationTime time);
+  // True if the lease of an active member has ended, and its invalidation time has not.
+  bool is_waiting_for_invalidation() const;
 
   // Refuses all later renewals of `incarnation`. `has_lease` is false if its lease is known to have ended.
   void request_expulsion(Incarnation incarnation, std::string reason, bool has_lease = true);

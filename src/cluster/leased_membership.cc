@@ -67,7 +67,11 @@ class LeasedMembership final : public Membership {
   void set_lease_listener(LeaseListener* listener) override {
     listener_ = listener;
     listener_tasks_.emplace(environment_.tasks);
-    if (listener != nullptr) listener_tasks_->spawn(watch_for_pauses());
+    if (listener != nullptr) {
+      listener_tasks_->spawn(watch_for_pauses());
+      listener_tasks_->spawn(request_invalidation_times());
+    }
+    publish_invalidation_time();
     publish_lease();
   }
 
@@ -129,6 +133,28 @@ class LeasedMembership final : public Membership {
     lease_changed_.notify_all();
   }
 
+  // Until the view shows the last request, the leader may still commit any earlier one.
+  void publish_invalidation_time() {
+    const Member* const member = view_.find_active_member(incarnation_);
+    const bool is_committed = member != nullptr && member->invalidation_time == invalidation_time_;
+    granted_invalidation_time_ = is_committed || !GYREFS_GUARD(invalidation_time_commit)
+                                     ? invalidation_time_.duration
+                                     : std::min(granted_invalidation_time_, invalidation_time_.duration);
+    if (listener_ != nullptr) listener_->set_granted_invalidation_time(granted_invalidation_time_);
+  }
+
+  Task<> request_invalidation_times() {
+    while (true) {
+      const Duration time = co_await listener_->wait_for_invalidation_time(invalidation_time_.duration);
+      const bool has_risen = time > invalidation_time_.duration;
+      invalidation_time_ = {time, invalidation_time_.version + 1};
+      publish_invalidation_time();
+      // The listener may wait for the grant, and the pending long poll would delay the request. Its reply
+      // extends the lease, so it is abandoned only while the lease is fresh.
+      if (has_risen && has_lease() && lease_.get_remaining_time() > period_.duration / 2) restart_renewals();
+    }
+  }
+
   // No event announces that the machine has been paused.
   Task<> watch_for_pauses() {
     while (true) {
@@ -164,6 +190,8 @@ class LeasedMembership final : public Membership {
     for (const Incarnation peer : peers_->get_unreachable_peers()) request.add_unreachable_peers(peer);
     for (const Incarnation peer : std::exchange(stalled_peers_, {})) request.add_stalled_peers(peer);
     request.set_problem(get_problem());
+    request.set_invalidation_time(invalidation_time_.duration.count());
+    request.set_invalidation_time_version(invalidation_time_.version);
     request.set_is_waiting_for_kernel(
         has_kernel_wait_since(environment_.runtime.get_time() - period_.renewal_interval / 2));
     return request;
@@ -183,6 +211,7 @@ class LeasedMembership final : public Membership {
     // The leader that ends this incarnation may have another history.
     if (!reply.is_expelled() && !reply.must_give_up_lease()) history_ = get_view_history();
     adopt_disks();
+    publish_invalidation_time();
     view_changed_.notify_all();
     interrupt_member_calls();
   }
@@ -232,6 +261,9 @@ class LeasedMembership final : public Membership {
   block::Lease lease_;
   bool has_given_up_lease_ = false;
   bool is_leaving_ = false;
+  // The last requested one.
+  InvalidationTime invalidation_time_;
+  Duration granted_invalidation_time_{};
   // Set during finish_resumption.
   std::optional<bool> has_resumed_;
   Condition lease_changed_;

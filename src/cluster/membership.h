@@ -12,10 +12,21 @@ class LeaseListener {
  public:
   virtual ~LeaseListener() = default;
 
-  // The state must be dropped from `end` on. Others may change it LeaseTiming::cache_margin later.
+  // The state must be dropped from `end` on. Others may change it after LeaseTiming::cache_margin and the
+  // granted invalidation time.
   virtual void set_lease_end(TimePoint end) = 0;
   // Drops the state now. Awaited before the member gives up its lease.
   virtual Task<> end_lease() = 0;
+
+  // Returns the time beyond cache_margin that dropping the state may take, up to kMaxInvalidationTime, once
+  // it differs from `previous_time`.
+  virtual Task<Duration> wait_for_invalidation_time(Duration previous_time) {
+    Condition never_notified;
+    co_await never_notified.wait();
+    co_return previous_time;
+  }
+  // Every present and future leader waits at least `time`.
+  virtual void set_granted_invalidation_time(Duration /*time*/) {}
 };
 
 // Declares, until destruction, that a node waits for its own kernel or for a calling thread. Any user can

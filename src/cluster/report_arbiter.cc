@@ -69,6 +69,9 @@ void ReportArbiter::record_cluster_health() {
   if (!is_recovering) recovery_start_time_ = now;
   // A recovery that takes much longer than usual may itself be waiting for the stalled member.
   if (is_recovering && now < recovery_start_time_ + 2 * timing_.base_period) last_recovery_time_ = now;
+  // A member may be stalled by one that is about to be recovered.
+  if (leases_.is_waiting_for_invalidation() && GYREFS_GUARD(invalidation_excuses_stall))
+    last_recovery_time_ = now;
   if (leases_.get_disks().count_impaired_groups() > environment_.config.fault_tolerance)
     last_impairment_time_ = now;
 }

@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "base/timeouts.h"
+
 namespace gyrefs::cluster {
 namespace {
 
@@ -74,6 +76,8 @@ proto::ClusterMember encode_member(Incarnation incarnation, const Member& member
   message.set_session_id(member.session_id);
   message.set_expulsion_timeout(member.expulsion_timeout.count());
   if (member.expulsion_time) message.set_expulsion_time(member.expulsion_time->count());
+  message.set_invalidation_time(member.invalidation_time.duration.count());
+  message.set_invalidation_time_version(member.invalidation_time.version);
   return message;
 }
 
@@ -95,7 +99,9 @@ Result<Member> decode_member(const proto::ClusterMember& message) {
       message.join_id(),
       message.session_id(),
       Duration(message.expulsion_timeout()),
-      message.has_expulsion_time() ? std::optional(Duration(message.expulsion_time())) : std::nullopt};
+      message.has_expulsion_time() ? std::optional(Duration(message.expulsion_time())) : std::nullopt,
+      {std::clamp(Duration(message.invalidation_time()), Duration::zero(), kMaxInvalidationTime),
+       message.invalidation_time_version()}};
 }
 
 proto::ClusterDamage encode_damage_report(const DamageReport& damage) {

@@ -19,9 +19,10 @@ endforeach()
 
 # entries/fake_*.cc replace the sources that start, search or signal processes or threads, or that use local files.
 add_gyrefs_test(entries gyrefs_simulation absl::flat_hash_map)
-set(patterns cache/kernel_cache*.cc cache/page_cache_tracker.cc caller/*.cc channel/conversions.cc
-             channel/device.cc channel/kernel_features.cc entries/*.cc lock_holders/*_table.cc
-             lock_holders/lost_lock_monitor.cc node_table.cc open_file_table.cc supervisor/shared_state.cc)
+set(patterns cache/invalidation_budget.cc cache/kernel_cache*.cc cache/page_cache_tracker.cc caller/*.cc
+             channel/conversions.cc channel/device.cc channel/kernel_features.cc entries/*.cc
+             lock_holders/*_table.cc lock_holders/lost_lock_monitor.cc node_table.cc open_file_table.cc
+             supervisor/shared_state.cc)
 list(TRANSFORM patterns PREPEND ${PROJECT_SOURCE_DIR}/src/fuse/)
 file(GLOB entry_sources CONFIGURE_DEPENDS ${patterns})
 list(FILTER entry_sources EXCLUDE REGEX "/mount_namespaces\\.cc$")

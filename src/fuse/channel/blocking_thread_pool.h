@@ -26,6 +26,8 @@ class BlockingThreadPool {
   static constexpr QueueId kNotificationQueue = kSpliceBarrierQueue + 1;
   // A read of /proc/TID/cgroup takes a global lock of the kernel.
   static constexpr QueueId kCgroupQueue = kNotificationQueue + 1;
+  // A read of /proc/PID/maps waits for the mmap_lock of that process.
+  static constexpr QueueId kMappingScanQueue = kCgroupQueue + 1;
   // Plus the id of the user. For inspections on which no request depends.
   static constexpr QueueId kFirstPrefetchQueue = QueueId{2} << 32;
   // Plus the id of the user. Like kNotificationQueue, these queues have the event loop's priority, because

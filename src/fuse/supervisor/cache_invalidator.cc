@@ -1,6 +1,7 @@
 #include "fuse/supervisor/cache_invalidator.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <thread>
@@ -12,13 +13,32 @@
 namespace gyrefs::fuse {
 namespace {
 
-constexpr size_t kMaxBlockedThreadCount = 32;
-// Covers reading the kernel's queue, and the passes that omit its READs. Each takes one kPollInterval.
-constexpr int64_t kGuaranteedOmissionCount = 16;
+constexpr size_t kMaxInvalidationThreadCount = 16;
+constexpr uint64_t kMinStepSize = 4 * kMiB;
+// A file with a few pages at a high offset has one step for this many cached bytes.
+constexpr uint64_t kMinCachedSizePerStep = 64 * kKiB;
+
+struct InvalidationStep {
+  uint64_t node_id = 0;
+  Range range;
+};
+
+std::vector<InvalidationStep> list_invalidation_steps(const std::vector<RegisteredNode>& nodes) {
+  std::vector<InvalidationStep> steps;
+  for (const RegisteredNode& node : nodes) {
+    const uint64_t max_step_count = node.cached_size / kMinCachedSizePerStep + 1;
+    const uint64_t step_size = (node.cached_end / max_step_count / kMinStepSize + 1) * kMinStepSize;
+    uint64_t begin = 0;
+    for (; begin + step_size < node.cached_end; begin += step_size)
+      steps.push_back({node.id, {begin, begin + step_size}});
+    steps.push_back({node.id, {begin, kInfinity}});
+  }
+  return steps;
+}
 
 }  // namespace
 
-// The work of one thread.
+// The work of one thread: steps, or markers.
 struct CacheInvalidator::Pass {
   // Returns false if the thread has not run since the previous call.
   bool has_used_cpu_time() {
@@ -28,17 +48,19 @@ struct CacheInvalidator::Pass {
     return std::exchange(cpu_time, total) != total;
   }
 
-  RangeSet get_omitted_ranges(uint64_t node_id) const {
-    return omitted_ranges.contains(node_id) ? omitted_ranges.at(node_id) : RangeSet();
+  std::vector<Range> list_outdated_ranges(const InvalidationStep& step) const {
+    const auto omitted = omitted_ranges.find(step.node_id);
+    return omitted != omitted_ranges.end() ? omitted->second.get_gaps(step.range) : std::vector{step.range};
   }
   void write_marker(int descriptor, SharedState& state, uint64_t node_id) const {
     if (is_cancelled || !state.try_begin_marker_write()) return;
     write_notification(descriptor, {.node_id = node_id, .minimum_size = kSizeMarker}, is_cancelled);
     state.count_marker_step();
   }
-  void mark_nodes_with_short_pages(int descriptor, SharedState& state) const;
+  void write_markers(int descriptor, SharedState& state);
 
-  std::vector<RegisteredNode> nodes;
+  std::shared_ptr<std::vector<InvalidationStep>> steps = std::make_shared<std::vector<InvalidationStep>>();
+  std::vector<RegisteredNode> unmarked_nodes;
   // By node id.
   std::map<uint64_t, RangeSet> omitted_ranges;
   bool has_thread = false;
@@ -47,18 +69,20 @@ struct CacheInvalidator::Pass {
   // Written by the thread.
   clockid_t cpu_clock = 0;
   std::atomic<bool> has_cpu_clock = false;
-  std::atomic<size_t> invalidated_node_count = 0;
+  std::atomic<size_t> finished_step_count = 0;
   std::atomic<bool> has_ended = false;
   // Read by the thread.
   std::atomic<bool> is_cancelled = false;
 };
 
 // A thread that gets no processor delays only the markers of the files that it has open.
-void CacheInvalidator::Pass::mark_nodes_with_short_pages(int descriptor, SharedState& state) const {
-  std::vector<RegisteredNode> unmarked_nodes = nodes;
-  std::erase_if(unmarked_nodes, [](const RegisteredNode& node) { return node.short_page_inode == 0; });
+void CacheInvalidator::Pass::write_markers(int descriptor, SharedState& state) {
   std::set<InodeId> inodes;
-  for (const RegisteredNode& node : unmarked_nodes) inodes.insert(node.short_page_inode);
+  std::erase_if(unmarked_nodes, [&](const RegisteredNode& node) {
+    if (node.short_page_inode != 0) inodes.insert(node.short_page_inode);
+    if (node.short_page_inode == 0) write_marker(descriptor, state, node.id);
+    return node.short_page_inode == 0;
+  });
   const CallerThread observer(getpid(), is_cancelled);
   Result<SpliceReaders> readers = make_error(EAGAIN);
   for (; !unmarked_nodes.empty() && !is_cancelled; std::this_thread::sleep_for(kPollInterval)) {
@@ -74,94 +98,129 @@ void CacheInvalidator::Pass::mark_nodes_with_short_pages(int descriptor, SharedS
   }
 }
 
-void CacheInvalidator::start(TimePoint now, Duration margin) {
-  failure_time_ = std::max(now, state_->get_earliest_marker_time()) + margin / 2;
-  guaranteed_omission_count_ = std::min(kGuaranteedOmissionCount, margin / 4 / kPollInterval);
+size_t CacheInvalidator::get_max_thread_count() {
+  cpu_set_t processors;
+  // The call fails if the machine has more processors than the set.
+  if (sched_getaffinity(0, sizeof(processors), &processors) != 0) return kMaxInvalidationThreadCount;
+  return std::min<size_t>(CPU_COUNT(&processors), kMaxInvalidationThreadCount);
+}
+
+void CacheInvalidator::start() {
+  cancel();
   state_->clear_entry_timeouts();
   for (const uint64_t node_id : state_->list_nodes_with_attributes())
     write_attribute_invalidation(device_, node_id);
   state_->count_marker_step();
-  start_pass(state_->list_nodes(), 0);
+  unmarked_nodes_ = state_->list_nodes();
+  uint64_t cached_size = 0;
+  for (const RegisteredNode& node : unmarked_nodes_) cached_size += node.cached_size;
+  const size_t pass_count = std::min<size_t>(cached_size / kMinStepSize + 1, get_max_thread_count());
+  size_t step_count = 0;
+  for (const InvalidationStep& step : list_invalidation_steps(unmarked_nodes_)) {
+    if (passes_.size() < pass_count) passes_.push_back(std::make_shared<Pass>());
+    passes_[step_count++ % pass_count]->steps->push_back(step);
+  }
 }
 
 void CacheInvalidator::cancel() {
   std::erase_if(cancelled_passes_, [](const auto& pass) { return pass->has_ended.load(); });
-  if (pass_ == nullptr) return;
-  pass_->is_cancelled = true;
-  if (pass_->has_thread) cancelled_passes_.push_back(pass_);
-  pass_.reset();
+  for (const std::shared_ptr<Pass>& pass : std::exchange(passes_, {})) cancel_pass(pass);
+  unmarked_nodes_.clear();
+  blocking_poll_counts_.clear();
+  has_started_ = false;
+}
+
+void CacheInvalidator::cancel_pass(const std::shared_ptr<Pass>& pass) {
+  pass->is_cancelled = true;
+  if (pass->has_thread) cancelled_passes_.push_back(pass);
 }
 
 bool CacheInvalidator::is_idle() {
-  return pass_ == nullptr &&
+  return passes_.empty() &&
          std::ranges::all_of(cancelled_passes_, [](const auto& pass) { return pass->has_ended.load(); });
 }
 
-void CacheInvalidator::start_pass(std::vector<RegisteredNode> nodes, size_t invalidated_node_count) {
-  cancel();
-  if (nodes.empty()) return;
-  pass_ = std::make_shared<Pass>();
-  pass_->nodes = std::move(nodes);
-  pass_->invalidated_node_count = invalidated_node_count;
-  for (const PageRead& read : state_->list_page_reads()) {
-    if (read.awaits_lease_check) pass_->omitted_ranges[read.node_id].insert(read.range);
+bool CacheInvalidator::try_to_start_thread(const std::shared_ptr<Pass>& pass,
+                                           const std::vector<PageRead>& reads) {
+  pass->omitted_ranges.clear();
+  for (const PageRead& read : reads) {
+    if (read.awaits_lease_check) pass->omitted_ranges[read.node_id].insert(read.range);
   }
+  try {
+    std::thread(run_pass, device_, state_, pass).detach();
+    pass->has_thread = true;
+  } catch (const std::system_error&) {
+    // The machine is out of threads. The next call of advance tries again.
+    return false;
+  }
+  return true;
 }
 
 void CacheInvalidator::run_pass(int device, const std::shared_ptr<SharedState>& state,
                                 const std::shared_ptr<Pass>& pass) {
   isolate_thread(device);
   pass->has_cpu_clock = pthread_getcpuclockid(pthread_self(), &pass->cpu_clock) == 0;
-  for (const auto& [node_id, short_page_inode] :
-       std::span(pass->nodes).subspan(pass->invalidated_node_count)) {
-    const std::vector<Range> ranges = pass->get_omitted_ranges(node_id).get_gaps(kWholeRange);
-    write_notification(device, {.node_id = node_id, .outdated_ranges = ranges}, pass->is_cancelled);
+  for (const InvalidationStep& step : std::span(*pass->steps).subspan(pass->finished_step_count)) {
+    write_notification(device, {.node_id = step.node_id, .outdated_ranges = pass->list_outdated_ranges(step)},
+                       pass->is_cancelled);
     if (pass->is_cancelled) break;
-    if (short_page_inode == 0) pass->write_marker(device, *state, node_id);
-    ++pass->invalidated_node_count;
+    ++pass->finished_step_count;
   }
-  pass->mark_nodes_with_short_pages(device, *state);
+  pass->write_markers(device, *state);
   pass->has_ended = true;
 }
 
+// Replaces `pass` if its step has a READ that it does not omit.
+void CacheInvalidator::unblock_pass(std::shared_ptr<Pass>& pass, const std::vector<PageRead>& reads) {
+  const size_t index = pass->finished_step_count;
+  if (index == pass->steps->size()) return;
+  const InvalidationStep& step = (*pass->steps)[index];
+  const std::vector<Range> ranges = pass->list_outdated_ranges(step);
+  bool has_new_read = false;
+  for (const PageRead& read : reads) {
+    if (read.node_id != step.node_id ||
+        std::ranges::none_of(ranges, [&](Range range) { return range.overlaps(read.range); }))
+      continue;
+    has_new_read |= read.awaits_lease_check;
+    if (!read.awaits_lease_check && ++blocking_poll_counts_[read.unique] >= kMaxBlockingPollCount)
+      write_reply(device_, read.unique, make_error(EIO)).IgnoreError();
+  }
+  if (!has_new_read) return;
+  const auto successor = std::make_shared<Pass>();
+  successor->steps = pass->steps;
+  successor->finished_step_count = index;
+  cancel_pass(std::exchange(pass, successor));
+  try_to_start_thread(pass, reads);
+}
+
 CacheInvalidator::Progress CacheInvalidator::advance(TimePoint now) {
-  if (pass_ == nullptr) return Progress::kFinished;
-  if (!pass_->has_thread) {
+  if (passes_.empty()) return Progress::kFinished;
+  if (!has_started_) {
     // This time precedes the end of the last lease, unless the node has given that up or has died.
     if (now < state_->get_earliest_marker_time()) return Progress::kRunning;
     // The daemon may have stopped before that reply. Otherwise the kernel refuses this one.
     if (const uint64_t unique = state_->get_last_seek(); unique != 0)
       write_reply(device_, unique, make_error(EIO)).IgnoreError();
-    try {
-      std::thread(run_pass, device_, state_, pass_).detach();
-      pass_->has_thread = true;
-    } catch (const std::system_error&) {
-      // The machine is out of threads. The next call tries again.
-      return Progress::kBlocked;
-    }
+    has_started_ = true;
   }
-  if (pass_->has_ended) {
-    cancel();
-    return Progress::kFinished;
-  }
-  const size_t index = pass_->invalidated_node_count;
-  if (index == pass_->nodes.size() || pass_->has_used_cpu_time()) return Progress::kRunning;
+  std::erase_if(passes_, [](const auto& pass) { return pass->has_ended.load(); });
+  if (passes_.empty() && unmarked_nodes_.empty()) return Progress::kFinished;
+  if (passes_.empty())
+    passes_.emplace_back(std::make_shared<Pass>())->unmarked_nodes = std::exchange(unmarked_nodes_, {});
 
-  const uint64_t node_id = pass_->nodes[index].id;
-  const RangeSet omitted = pass_->get_omitted_ranges(node_id);
-  const bool is_late = --guaranteed_omission_count_ < 0 && now >= failure_time_;
-  const bool may_omit_reads = !is_late && cancelled_passes_.size() < kMaxBlockedThreadCount;
-  bool has_new_read = false;
-  for (const PageRead& read : state_->list_page_reads()) {
-    if (read.node_id != node_id) continue;
-    if (may_omit_reads && read.awaits_lease_check) {
-      has_new_read |= !omitted.contains(read.range);
-    } else {
-      write_reply(device_, read.unique, make_error(EIO)).IgnoreError();
+  Progress progress = Progress::kRunning;
+  std::optional<std::vector<PageRead>> reads;
+  for (std::shared_ptr<Pass>& pass : passes_) {
+    if (pass->has_thread && (pass->steps->empty() || pass->has_used_cpu_time())) continue;
+    if (!reads) reads = state_->list_page_reads();
+    if (pass->has_thread) {
+      unblock_pass(pass, *reads);
+      progress = Progress::kBlocked;
+    } else if (!try_to_start_thread(pass, *reads)) {
+      progress = Progress::kBlocked;
     }
   }
-  if (has_new_read) start_pass(pass_->nodes, index);
-  return Progress::kBlocked;
+  return progress;
 }
 
 }  // namespace gyrefs::fuse

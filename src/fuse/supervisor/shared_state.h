@@ -42,6 +42,9 @@ struct RegisteredNode {
   uint64_t id = 0;
   // Its inode if record_short_page has been called for it, or 0.
   InodeId short_page_inode = 0;
+  // From record_cached_pages. They only divide the work of an invalidation.
+  uint64_t cached_size = 0;
+  uint64_t cached_end = 0;
 };
 
 // The record of one request in shared memory. The kernel itself writes it, so it is complete even if the
@@ -116,6 +119,8 @@ class SharedState : public std::enable_shared_from_this<SharedState> {
   // Precedes the last lease check of a READ that fills a page with zeros after the end of `inode`. The
   // daemon's event loop only.
   void record_short_page(uint64_t node_id, InodeId inode);
+  // The kernel has about `size` bytes of `node_id`, below the offset `end`. The daemon's event loop only.
+  void record_cached_pages(uint64_t node_id, uint64_t size, uint64_t end);
   std::vector<RegisteredNode> list_nodes() const;
 
   // Records that the kernel may have attributes of `node_id` with a timeout. Returns false if the table is

@@ -48,13 +48,14 @@ Status leave_freezable_cgroups(pid_t process_id) {
 }  // namespace
 
 Supervisor::Supervisor(const Environment& environment, const fs::Node& node, std::string config_path,
-                       std::shared_ptr<Device> device, std::function<void()> read_backlog,
-                       std::function<void()> on_renewal)
+                       std::shared_ptr<Device> device, InvalidationBudget& budget,
+                       std::function<void()> read_backlog, std::function<void()> on_renewal)
     : environment_(environment),
       node_(node),
       config_path_(std::move(config_path)),
       device_(std::move(device)),
       state_(device_->get_shared_state()),
+      budget_(budget),
       read_backlog_(std::move(read_backlog)),
       on_renewal_(std::move(on_renewal)),
       invalidator_(device_->get_descriptor(), state_),
@@ -188,13 +189,25 @@ Task<> Supervisor::monitor_lease() {
     while (are_caches_empty_) co_await changed_.wait();
     while (has_lease()) co_await changed_.wait_until(state_->get_lease_end());
     const uint64_t renewal_count = renewal_count_;
-    invalidator_.start(runtime.get_time(), LeaseTiming(environment_.config).cache_margin);
+    const TimePoint start_time = std::max(runtime.get_time(), state_->get_earliest_marker_time());
+    const Duration time_limit = LeaseTiming(environment_.config).cache_margin + budget_.get_granted_time();
+    invalidator_.start();
     while (renewal_count == renewal_count_ && !are_caches_empty_) {
       are_caches_empty_ = invalidator_.advance(runtime.get_time()) == CacheInvalidator::Progress::kFinished;
       if (!are_caches_empty_) co_await runtime.sleep_for(CacheInvalidator::kPollInterval);
     }
     invalidator_.cancel();
-    if (are_caches_empty_) environment_.count_event("lease_end_invalidation_count");
+    const Duration duration = runtime.get_time() - start_time;
+    if (duration > time_limit) {
+      environment_.count_event("late_invalidation_count");
+      environment_.logger.warn("emptying the kernel's caches has taken {} ms, and the limit is {} ms",
+                               duration / 1ms, time_limit / 1ms);
+    }
+    if (are_caches_empty_) {
+      environment_.count_event("lease_end_invalidation_count");
+      environment_.metrics.get_histogram("lease_end_invalidation_latency").record(std::max(duration, 0ns));
+      budget_.forget_all_pages();
+    }
     changed_.notify_all();
   }
 }

@@ -4,6 +4,7 @@
 
 #include "cluster/membership.h"
 #include "fs/node.h"
+#include "fuse/cache/invalidation_budget.h"
 #include "fuse/channel/device.h"
 #include "fuse/supervisor/cache_invalidator.h"
 #include "runtime/linux/event_loop.h"
@@ -18,7 +19,7 @@ class Supervisor : public cluster::LeaseListener {
   // `read_backlog` is called when the process has forwarded requests, and `on_renewal` before a renewed lease
   // is used.
   Supervisor(const Environment& environment, const fs::Node& node, std::string config_path,
-             std::shared_ptr<Device> device, std::function<void()> read_backlog,
+             std::shared_ptr<Device> device, InvalidationBudget& budget, std::function<void()> read_backlog,
              std::function<void()> on_renewal);
 
   // Returns once no freeze of the daemon's cgroup stops the process.
@@ -36,6 +37,10 @@ class Supervisor : public cluster::LeaseListener {
 
   void set_lease_end(TimePoint end) override;
   Task<> end_lease() override;
+  Task<Duration> wait_for_invalidation_time(Duration previous_time) override {
+    return budget_.wait_for_requested_time(previous_time);
+  }
+  void set_granted_invalidation_time(Duration time) override { budget_.set_granted_time(time); }
 
  private:
   Task<Status> spawn_process();
@@ -48,6 +53,7 @@ class Supervisor : public cluster::LeaseListener {
   const std::string config_path_;
   const std::shared_ptr<Device> device_;
   const std::shared_ptr<SharedState> state_;
+  InvalidationBudget& budget_;
   const std::function<void()> read_backlog_;
   const std::function<void()> on_renewal_;
   CacheInvalidator invalidator_;

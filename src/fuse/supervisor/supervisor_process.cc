@@ -84,7 +84,7 @@ class SupervisorProcess {
   bool has_lease() const { return get_boot_time() < state_->get_lease_end(); }
 
   void invalidate_until_renewal() {
-    invalidator_.start(get_boot_time(), timing_.cache_margin);
+    invalidator_.start();
     while (!has_lease() && !is_readable(arguments_.socket)) {
       const CacheInvalidator::Progress progress = invalidator_.advance(get_boot_time());
       if (progress == CacheInvalidator::Progress::kFinished) break;
@@ -106,7 +106,7 @@ class SupervisorProcess {
   void invalidate_after_exit() {
     const TimePoint exit_time = get_boot_time();
     state_->set_lease_end(TimePoint());
-    invalidator_.start(exit_time, Duration::zero());
+    invalidator_.start();
     while (true) {
       fail_requests();
       const TimePoint now = get_boot_time();

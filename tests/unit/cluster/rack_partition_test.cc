@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster_scenario.h"
+#include "proto/cluster.pb.h"
 
 namespace gyrefs::cluster {
 namespace {
