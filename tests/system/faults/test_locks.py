@@ -246,8 +246,9 @@ def test_locks_and_lock_calls_outlast_a_manager_failover(cluster, open_on_each_m
     if victim_role != "leader":
         # The first leader gets no token shard. After a handover, each of the other two serves some.
         cluster.terminate(first_leader)
-        cluster.start(first_leader)
+        # A manager that restarts before the election can win it.
         wait_until(lambda: get_leader(cluster) != first_leader)
+        cluster.start(first_leader)
         victim = get_leader(cluster)
         if victim_role == "token_server":
             [victim] = MANAGERS - {first_leader, victim}
