@@ -2,7 +2,9 @@
 
 import ctypes
 import errno
+import json
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import open_descriptor, wait_until
@@ -43,3 +45,28 @@ def test_reads_do_not_miss_an_extension_that_timed_out_in_the_log(make_cluster):
         assert {read.result() for read in reads} <= {3, -errno.EIO}
         wait_until(lambda: get_cached_size(writer) == get_cached_size(watcher) == 5)
         assert [read(watcher) for read in READ_FUNCTIONS] == [3, 3, 3]
+
+
+def test_writes_that_stall_together_share_their_report(make_cluster):
+    """Each report calls every node that has the file open."""
+    rank_count = 64
+    cluster = make_cluster(nodes=1, managers=1, block_servers=3, lease_duration="120s",
+                           operation_timeout="20s")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+
+    def count_reports():
+        statistics = json.loads(os.getxattr(cluster.mounts[0], "system.gyrefs.statistics"))
+        return statistics.get("stalled_change_report_count", 0)
+
+    with open_descriptor(cluster.mounts[0] / "file") as descriptor, ThreadPoolExecutor(rank_count) as pool:
+        os.write(descriptor, bytes(rank_count))
+        cluster.pause(*block_servers)
+        try:
+            writes = [pool.submit(os.pwrite, descriptor, b"x", rank) for rank in range(rank_count)]
+            wait_until(count_reports)
+            # Separate reports would all start within this time.
+            time.sleep(1)
+            assert count_reports() <= rank_count // 4
+        finally:
+            cluster.resume(*block_servers)
+        assert [write.result() for write in writes] == [1] * rank_count

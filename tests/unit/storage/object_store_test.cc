@@ -227,6 +227,18 @@ TEST_F(ObjectStoreTest, ScanReadsTheLeavesThatItNeedsConcurrently) {
   EXPECT_EQ(simulator.get_counter_total("page_read_count"), 27);
 }
 
+TEST_F(ObjectStoreTest, ReadsTheColdLeavesOfSeveralKeysConcurrently) {
+  config.page_size = 4 * kKiB;
+  store_object(4000);
+  Object& object = open_object();
+  std::vector<std::string> keys;
+  for (uint64_t key = 0; key < 4000; key += 100) keys.push_back(encode_key_number(key));
+  size_t visit_count = 0;
+  const auto visit = [&](size_t, std::string_view, std::string_view) { ++visit_count; };
+  EXPECT_LE(count_round_trips([&] { EXPECT_OK(simulator.run(object.visit_lower_bounds(keys, visit))); }), 3);
+  EXPECT_EQ(visit_count, keys.size());
+}
+
 TEST_F(ObjectStoreTest, SuccessiveShortScansReadAhead) {
   config.page_size = 4 * kKiB;
   store_object(4000);
