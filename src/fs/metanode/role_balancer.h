@@ -26,6 +26,8 @@ class RoleBalancer {
   bool has_opened(InodeId id) const;
   // Sets the fields of `window` that describe the inode at the end of the interval.
   void complete_window(InodeId id, RequestWindow& window) const;
+  // Returns RequestWindow::change_rate of the current interval so far.
+  double get_change_rate(InodeId id) const;
   Task<NodeLoad> measure_load(Duration duration) const;
   // Runs until an interval has no remote request.
   Task<> run_reviews();
@@ -43,8 +45,10 @@ class RoleBalancer {
   // Returns true if the round trip to `node` is at most about twice that to `user`.
   Task<bool> is_near(Incarnation node, Incarnation user) const;
   Task<std::optional<Duration>> measure_round_trip(Incarnation node) const;
-  // Offers the role to each of `targets` in turn, until one accepts it.
-  Task<> offer_role(InodeId id, std::vector<Incarnation> targets, proto::RoleOffer offer = {});
+  proto::RoleOffer make_offer(const RolePolicy& policy) const;
+  // Offers the role to each of `targets` in turn, until one accepts it. Logs the `description` of the reason.
+  Task<> offer_role(InodeId id, std::vector<Incarnation> targets, proto::RoleOffer offer,
+                    std::string description);
 
   Task<Result<proto::MeasureLoadReply>> report_load(const proto::MeasureLoadRequest& request,
                                                     rpc::CallContext& call);
@@ -56,6 +60,7 @@ class RoleBalancer {
   LinkMonitor link_{context_};
   // Of the current review interval. A window starts with a remote request.
   Windows windows_;
+  TimePoint window_start_time_ = TimePoint::min();
   bool is_reviewing_ = false;
   // The last review of each recent widely shared file with several watchers. Each read or write of such a
   // file loads its token server, also after its role has left this node.
