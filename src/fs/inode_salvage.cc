@@ -22,7 +22,8 @@ uint64_t count_lost_bytes(const proto::Inode& record, const Mapping& mapping) {
 
 proto::Inode make_placeholder_record(uint32_t type) {
   proto::Inode record;
-  record.set_mode(S_ISDIR(type) ? S_IFDIR | 0755 : S_IFREG | 0644);
+  // GNU tar does not open an empty file that everybody may read, so it would archive it without an error.
+  record.set_mode(S_ISDIR(type) ? S_IFDIR | 0755 : S_IFREG | 0600);
   record.set_link_count(S_ISDIR(type) ? 2 : 1);
   if (S_ISDIR(type)) record.set_parent(kRootInode);
   record.set_is_damaged(true);

@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 import pytest
+from backup_support import run_documented_backup
 from damage_support import DATA_OFFSET, SECTOR_SIZE, get_report, list_object_blocks, stop_without_logs
 from disk_management_support import add_server
 from fault_support import SHORT_LEASE
@@ -285,6 +286,23 @@ def test_documented_rsync_command_restores_lost_bytes(cluster, tmp_path):
     [row] = [line for line in manual.splitlines() if line.startswith("| Files |")]
     subprocess.run([*re.findall("`(rsync .*?)`", row)[-1].split(), backup_path, path], check=True)
     assert path.read_bytes() == CONTENTS
+
+
+@pytest.mark.parametrize("program", ["tar", "rsync"])
+def test_documented_backup_fails_on_a_lost_file_and_keeps_its_copy(cluster, tmp_path, program):
+    path, target = cluster.mounts[0] / "lost", tmp_path / "backup"
+    path.write_bytes(CONTENTS)
+    assert run_documented_backup(program, path.parent, target).returncode == 0
+    lost_inode = path.stat().st_ino
+    stop_without_logs(cluster)
+    corrupt_blocks(cluster, lambda inode, index: inode == lost_inode)
+    run_repair(cluster)
+    cluster.up()
+    assert path.stat().st_size == 0
+    result = run_documented_backup(program, path.parent, target)
+    assert result.returncode != 0 and "Input/output error" in result.stderr
+    assert program == "tar" or (target / "lost").read_bytes() == CONTENTS
+    path.unlink()
 
 
 def test_cluster_mounts_after_the_repair_of_a_whole_replica_set(make_cluster):
