@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "fs/node.h"
+#include "fs/snapshot/snapshot_ids.h"
 #include "fuse/caller/call_tracker.h"
 #include "fuse/lock_holders/lock_holder_file.h"
 #include "fuse/lock_holders/lost_lock_monitor.h"
@@ -38,7 +39,7 @@ class LockHolderTable {
   // Fails with EIO if a session has ended since admit_request, and its locks are not all reclaimed.
   // Otherwise sets request.lock_session.
   Status bind_to_session(Request& request) const;
-  FileIdentity identify_file(InodeId inode) const { return {device_, inode}; }
+  FileIdentity identify_file(InodeId inode) const { return {device_, fs::get_inode_number(inode)}; }
 
  private:
   struct Entry {
