@@ -13,6 +13,16 @@
 namespace gyrefs::cli {
 namespace {
 
+// Returns `path`, relative to `directory`, without the components ".". It keeps "..", which the kernel
+// resolves after a symbolic link.
+std::string resolve_path(const std::filesystem::path& directory, const std::string& path) {
+  std::filesystem::path resolved;
+  for (const std::filesystem::path& component : directory / path) {
+    if (component != ".") resolved /= component;
+  }
+  return resolved;
+}
+
 constexpr uint64_t kTiB = 1024 * kGiB;
 constexpr Bounds<uint64_t> kDiskSizeBounds{64 * kMiB, 1024 * kTiB};
 constexpr Bounds<Duration> kLeaseBounds{1s, 10min};
@@ -89,7 +99,7 @@ Result<BlockServerConfig> read_block_server(TableReader& reader, UniqueValues& u
   reader.read_string("disk", server.disk_path);
   reader.read_size("disk_size", server.disk_size, kDiskSizeBounds);
   server.disk_size -= server.disk_size % kSectorSize;
-  server.disk_path = (directory / server.disk_path).lexically_normal();
+  server.disk_path = resolve_path(directory, server.disk_path);
   if (!unique_values.disks.emplace(server.address.host, server.disk_path).second) {
     reader.reject("disk", fmt::format("{} is used twice on {}", server.disk_path, server.address.host));
   }
@@ -156,7 +166,7 @@ Result<Config> convert_to_config(const toml::table& table, const std::filesystem
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   config.key_path = config.cluster_name + ".key";
   reader.read_string("key_file", config.key_path);
-  config.key_path = (directory / config.key_path).lexically_normal();
+  config.key_path = resolve_path(directory, config.key_path);
   reader.read_integer("fault_tolerance", config.fault_tolerance, {0, 4});
   reader.read_integer("address_generation", config.address_generation, {0, 1'000'000});
   read_tuning_settings(reader, config);
