@@ -9,7 +9,7 @@
 
 namespace gyrefs::rpc {
 
-constexpr uint32_t kProtocolVersion = 6;
+constexpr uint32_t kProtocolVersion = 7;
 
 enum class FrameType : uint8_t {
   kHello = 1,       // Body: RpcHello.
