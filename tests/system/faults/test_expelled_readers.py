@@ -44,6 +44,7 @@ def test_program_and_its_library_survive_expulsions(cluster):
     assert process.returncode == 0
 
 
+@pytest.mark.fixed_expulsion_timeout
 def test_page_faults_during_the_outage_wait_and_get_the_new_data(cluster):
     local_path, remote_path = cluster.get_paths("file")
     # The last page is partial.

@@ -40,6 +40,7 @@ def count_refused_requests(cluster):
     pytest.param({"lease_duration": SHORT_LEASE}, 0, MIB, id="extent"),
     pytest.param({"lease_duration": SHORT_LEASE}, 0, 4096, id="logged_payload"),
 ])
+@pytest.mark.fixed_expulsion_timeout
 def test_zombie(make_cluster, settings, pause_seconds, write_size):
     cluster = make_cluster(cluster_type=NamespaceCluster, nodes=2, disk_size="64MiB", **settings)
     zombie_path, other_path = cluster.get_paths("file")

@@ -15,6 +15,8 @@ from harness import MIB, open_descriptor, run_concurrently, run_gyrefs, wait_unt
 from namespace_cluster import NamespaceCluster
 from system_calls import expect_error
 
+pytestmark = pytest.mark.fixed_expulsion_timeout
+
 
 @pytest.fixture
 def cluster(make_cluster):

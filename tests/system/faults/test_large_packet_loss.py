@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 
+import pytest
 from fault_support import get_expelled_nodes
 from harness import open_descriptor, wait_until
 from namespace_cluster import NamespaceCluster
@@ -19,6 +20,7 @@ input()
 """
 
 
+@pytest.mark.fixed_expulsion_timeout
 def test_file_is_readable_although_its_writer_cannot_flush(make_cluster):
     cluster = make_cluster(cluster_type=NamespaceCluster, nodes=3, block_servers=3, managers=1)
     paths = cluster.get_paths("file")

@@ -51,6 +51,7 @@ def test_node_with_a_full_log_serves_and_logs_later(cluster, tmp_path, open_full
     assert node.returncode == 0
 
 
+@pytest.mark.fixed_expulsion_timeout
 def test_node_with_a_hung_log_file_serves_and_logs_later(make_cluster, cluster, tmp_path):
     """A paused node of another cluster blocks each write to the log file."""
     log_cluster = make_cluster(nodes=1, block_servers=3, managers=1, lease_duration="120s")

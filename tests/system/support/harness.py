@@ -23,7 +23,7 @@ GIB = 1024 * MIB
 BINARY = Path(os.environ.get("GYREFS_BINARY", Path(__file__).parents[3] / "build/release/gyrefs")).resolve()
 SANITIZER_REPORT = re.compile(r"\w+Sanitizer|runtime error:")
 PR_SET_CHILD_SUBREAPER = 36
-# The end of a lease is then an expulsion, as most fault tests require. A test of lapses overrides it.
+# The end of a lease is then an expulsion. The tests in faults also run with the default.
 INITIAL_SETTINGS = {"expulsion_timeout": "0s"} | json.loads(os.environ.get("GYREFS_TEST_SETTINGS", "{}"))
 FS_IOC_GETFLAGS, FS_IOC_SETFLAGS, FS_IMMUTABLE_FL = 0x80086601, 0x40086602, 0x10
 
