@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measure the rate of one writer in DIRECTORY, verify the files, and print one JSON line in MB/s.
 
-Each rate includes the final fsync. Run it in a durable and in a buffered directory.
+Each rate includes the final fsync. Run it in a durable and in a buffered directory, on a mount with
+a write_buffer_size.
 """
 
 import argparse

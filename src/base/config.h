@@ -98,8 +98,10 @@ struct Config {
   // requests. 0 turns that off.
   uint64_t write_prefetch_size = 256 * kMiB;
   // The data of the writes to buffered files that have returned, and are not durable yet. 0 makes every write
-  // of this node durable.
-  uint64_t write_buffer_size = 16 * kMiB;
+  // of this node durable. 16 MiB make small writes several times faster. It is off by default, because the
+  // kernel does not report sync and syncfs, which then confirm nothing
+  // (journal/bugs/sync-of-buffered-files.md). Set it where programs use fsync or close.
+  uint64_t write_buffer_size = 0;
   // A write of at most this size goes into the recovery log, and not into an extent of its own.
   uint64_t logged_payload_limit = 16 * kKiB;
   // A block server makes a shard write of at most this size durable in its disk log, and writes it to the

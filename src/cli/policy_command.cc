@@ -40,8 +40,14 @@ Status set_policy(const PolicyOptions& options) {
   // This reports a path that is absent, or on another file system.
   RETURN_IF_ERROR(query_mount(options.path, kWriteModeAttribute));
   if (setxattr(options.path.c_str(), std::string(kWriteModeAttribute).c_str(), mode.data(), mode.size(), 0) ==
-      0)
+      0) {
+    if (mode == kWriteModeNames[1]) {
+      print_diagnostic(
+          "note: only mounts with a write_buffer_size above the default of 0 buffer writes; there, fsync and "
+          "close make them durable, but sync and syncfs do not\n");
+    }
     return options.prints_json ? print_policy(options) : Status();
+  }
   switch (const int error = errno) {
     case ENOTDIR:
       return make_error(error, options.path + " is not a directory; a file keeps the policy of its creation");

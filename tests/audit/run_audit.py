@@ -190,6 +190,7 @@ def run_cluster(arguments: argparse.Namespace) -> list[str]:
         cluster.up(nodes=scenario.node_count, block_servers=arguments.block_servers,
                    disk_size=arguments.disk_size or scenario.disk_size, fault_tolerance=FAULT_TOLERANCE,
                    metrics_port=audit_counters.METRICS_PORT,
+                   write_buffer_size="16MiB" if arguments.buffered else None,
                    **scenario.settings | dict.fromkeys(arguments.enable, True))
         injector = FaultInjector(cluster, arguments.mix, arguments.seed, arguments.time_scale)
         with (collect_counters(cluster, arguments.output_directory / "counters.json"),

@@ -6,6 +6,8 @@ Simulator::Simulator(uint64_t seed, Config config)
     : EventQueue(seed), config_(std::move(config)), network_(*this) {
   // A test of lapses sets it again. In the others, the end of a lease is an expulsion.
   config_.expulsion_timeout = 0s;
+  // This applies only to the files of a directory with the buffered policy.
+  config_.write_buffer_size = 16 * kMiB;
   add_process("driver");
 }
 

@@ -78,7 +78,7 @@ HARMLESS_VALUES = {
     "page_cache_size": "1MiB", "block_server_cache_size": 0, "inode_cache_count": 1,
     "append_relay_threshold": 1, "append_group_size": 2, "use_direct_io": False, "token_policy": "classic",
     "use_size_marker": True, "write_prefetch_size": "1MiB", "lost_lock_timeout": "0s", "max_clock_skew": "1h",
-    "allow_read_only_mappings": True, "write_buffer_size": 0, "use_kernel_cache": True,
+    "allow_read_only_mappings": True, "write_buffer_size": "1MiB", "use_kernel_cache": True,
     "expulsion_timeout": "1m",
 }
 # The test of each of these keys changes it by itself.

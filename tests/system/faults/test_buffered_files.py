@@ -1,5 +1,6 @@
 """A write to a buffered file may return from memory. A reader gets it or EIO, and synced bytes survive."""
 
+import ctypes
 import errno
 import json
 import os
@@ -7,12 +8,14 @@ import random
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
-from buffered_files_support import BLOCK_SIZE, write_until_buffered
+from buffered_files_support import BLOCK_SIZE, WRITE_BUFFER_SIZE, write_until_buffered
 from fault_support import SHORT_LEASE, Recording, get_nodes_with_errors
 from harness import KIB, MIB, get_error_message, open_descriptor, run_gyrefs, wait_until
+from known_issue_support import is_successful, mark_known_issue
 from system_calls import expect_error
 from users import User, impersonate
 
+pytestmark = pytest.mark.fixed_expulsion_timeout
 ATTRIBUTE = "system.gyrefs.write_mode"
 
 
@@ -20,7 +23,7 @@ ATTRIBUTE = "system.gyrefs.write_mode"
 def cluster(make_cluster):
     """No timer flushes, and the root directory is buffered."""
     cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration=SHORT_LEASE,
-                           flush_interval="1m", expulsion_timeout=None)
+                           flush_interval="1m", expulsion_timeout=None, write_buffer_size=WRITE_BUFFER_SIZE)
     run_gyrefs("policy", "set", cluster.mounts[0], "write_mode=buffered")
     return cluster
 
@@ -152,8 +155,34 @@ def test_lapse_fails_the_descriptors_of_a_file_with_lost_writes(cluster, client,
 
 
 def test_recorded_history_has_no_violation(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=3)
+    cluster = make_cluster(nodes=3, write_buffer_size=WRITE_BUFFER_SIZE)
     run_gyrefs("policy", "set", cluster.mounts[0], "write_mode=buffered")
     with Recording(cluster.mounts, tmp_path / "history") as recording:
         recording.wait_for_progress()
         assert not get_nodes_with_errors(recording.check())
+    assert sum(cluster.get_stats(index).get("buffered_write_count", 0) for index in range(3)) > 0
+
+
+def write_and_synchronize_file_system(path, data):
+    """Leaves the file open, because `close` would make it durable."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    for offset in range(0, len(data), BLOCK_SIZE):
+        os.write(descriptor, data[offset:offset + BLOCK_SIZE])
+    assert ctypes.CDLL(None).syncfs(descriptor) == 0
+
+
+@pytest.mark.parametrize("write_buffer_size", [
+    None,
+    pytest.param(WRITE_BUFFER_SIZE, marks=mark_known_issue("the kernel sends no request for syncfs")),
+])
+def test_writes_before_syncfs_survive_a_crash(make_cluster, client, write_buffer_size):
+    cluster = make_cluster(nodes=2, managers=1, block_servers=3, flush_interval="1m",
+                           write_buffer_size=write_buffer_size)
+    cluster.expects_clean_fsck = write_buffer_size is None
+    note = run_gyrefs("policy", "set", cluster.mounts[0], "write_mode=buffered").stderr
+    assert "write_buffer_size" in note and "syncfs" in note
+    local, remote = cluster.get_paths("file")
+    data = random.Random(1).randbytes(20 * BLOCK_SIZE)
+    client(write_and_synchronize_file_system, local, data)
+    cluster.kill("node-0")
+    assert is_successful(remote.read_bytes) and remote.read_bytes() == data

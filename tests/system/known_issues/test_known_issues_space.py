@@ -6,7 +6,7 @@ import json
 import os
 
 import pytest
-from buffered_files_support import write_until_buffered
+from buffered_files_support import WRITE_BUFFER_SIZE, write_until_buffered
 from harness import KIB, MIB, open_descriptor, run_gyrefs
 from known_issue_support import mark_known_issue
 from system_calls import open_on_failing_node
@@ -33,7 +33,8 @@ def test_preallocated_range_is_overwritten_on_a_full_file_system(make_cluster):
 
 @mark_known_issue("the lost range includes holes, for which the writer had no credit", strict=True)
 def test_crash_of_a_buffered_writer_exceeds_no_hard_limit(make_cluster):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, flush_interval="1m")
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, flush_interval="1m",
+                           write_buffer_size=WRITE_BUFFER_SIZE)
     project, remote_project = cluster.get_paths("project")
     hard_limit = 64 * KIB
     project.mkdir()

@@ -6,6 +6,8 @@ import os
 from harness import KIB
 
 BLOCK_SIZE = 8 * KIB
+# With the default, no write is buffered.
+WRITE_BUFFER_SIZE = "16MiB"
 
 
 def write_until_buffered(mount, descriptor):

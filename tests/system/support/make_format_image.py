@@ -16,7 +16,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from buffered_files_support import write_until_buffered
+from buffered_files_support import WRITE_BUFFER_SIZE, write_until_buffered
 from harness import KIB, MIB, Cluster, become_subreaper, open_descriptor, run_gyrefs
 
 # Only this modification time is compared, because the others differ between the two directories.
@@ -141,7 +141,7 @@ def write_disks(cluster, options):
     # The default stripe of 4 + 2 shards, because the coefficients of the code are part of the format.
     cluster.up(expulsion_timeout=None,
                nodes=2, block_servers=6, managers=1, disk_size="64MiB", page_size="4KiB",
-               flush_interval="60s")
+               flush_interval="60s", write_buffer_size=WRITE_BUFFER_SIZE if options.uses_features else None)
     create_checkpointed_files(cluster.mounts[0])
     if options.uses_features:
         create_feature_files(cluster.mounts[0], run_gyrefs)
