@@ -17,6 +17,8 @@ constexpr int kMaxFirstRequestCount = 8;
 constexpr int kMaxLateFirstRequestCount = 2;
 // A call may have begun at the end of a pause of the daemon, and must outlast the node's resumption.
 constexpr Duration kMinTimeoutAfterPause = 8s;
+// The request of a thread that has waited for an inode lock arrives within this time of the holder's reply.
+constexpr Duration kLockHandoverDuration = 50ms;
 // The kernel's limit for one path.
 constexpr int kMaxSymlinkCount = 40;
 
@@ -125,8 +127,9 @@ bool add_boundaries(CallState& call, const Request& request, Duration idle_time,
          boundaries.idle_time <= CallTimer::kStallDuration;
 }
 
-void start_call(CallState& call, TimePoint time) {
-  call.start_time = time;
+void start_call(CallState& call, TimePoint start_time, TimePoint now) {
+  call.start_time = start_time;
+  call.first_request_time = now;
   call.lock_stall_end.reset();
   call.boundaries = {};
   call.sendfile_call.reset();
@@ -178,15 +181,17 @@ TimePoint CallTimer::begin_request(const Request& request, CallState& call, Time
         continues_call && add_boundaries(call, request, idle_time, now >= call.start_time + timeout_);
     if (!is_same_call && begin > call.stall_end + kStallDuration) {
       if (call.has_stalled()) call.ambiguous_calls.push_back({call.start_time, call.boundaries.idle_time});
-      start_call(call, begin);
+      start_call(call, begin, now);
     }
   }
   if (now - begin >= kStallDuration) end_stall(call, now);
-  if (has_expired(call.start_time, now)) start_call(call, now);
+  if (has_expired(call.start_time, now)) start_call(call, now, now);
   std::erase_if(call.ambiguous_calls,
                 [&](const AmbiguousCall& earlier) { return has_expired(earlier.start_time, now); });
 
-  const TimePoint limit = call.start_time + timeout_ + 2 * grace_period_;
+  // A start that derives from other calls must fail only a call that stalls itself.
+  const TimePoint limit =
+      std::max(call.start_time + timeout_ + 2 * grace_period_, call.first_request_time + kStallDuration);
   // The calls that wait for one kernel lock run one at a time, so their grace periods would add up.
   const TimePoint grace_end = has_recent_timeout(request, now) ? now : std::min(now + grace_period_, limit);
   TimePoint start_time = call.start_time;
@@ -260,11 +265,24 @@ std::vector<std::shared_ptr<Event>> CallTimer::find_later_lock_holders(const Req
   return events;
 }
 
+bool CallTimer::is_queued_behind_stall(InodeId inode, TimePoint begin) const {
+  const auto precedes_request = [begin](const Stall& stall) {
+    return begin <= stall.end + kLockHandoverDuration;
+  };
+  const auto write = write_stalls_.find(inode);
+  return (write != write_stalls_.end() && precedes_request(write->second)) ||
+         (last_pause_ && precedes_request(*last_pause_)) ||
+         std::ranges::any_of(recent_stalls_, precedes_request);
+}
+
 void CallTimer::update_write_stall(const Request& request, const CallState& call, TimePoint begin,
                                    TimePoint now) {
   if (request.has_opcode(FUSE_WRITE)) {
+    // A write that has only inherited its start would otherwise pass it on without end.
+    const bool has_waited =
+        now - call.first_request_time >= kStallDuration || is_queued_behind_stall(request.inode, begin);
     write_stalls_.erase(request.inode);
-    if (now - call.start_time < kStallDuration) return;
+    if (!has_waited || now - call.start_time < kStallDuration) return;
     std::erase_if(write_stalls_,
                   [&](const auto& entry) { return has_expired(entry.second.call_start, now); });
     write_stalls_[request.inode] = {call.start_time, now, request.inode, call.pipe_inode};

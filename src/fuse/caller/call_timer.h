@@ -52,6 +52,8 @@ struct CallState {
 
   // The call's timeout counts from this time.
   TimePoint start_time = TimePoint::min();
+  // The arrival of the call's first request. An earlier start_time is a guess.
+  TimePoint first_request_time = TimePoint::min();
   // The end of the call's last stall.
   TimePoint stall_end = TimePoint::min();
   // The end of the call's last stalled request, plus the duration of its later requests that can hold a lock.
@@ -138,6 +140,8 @@ class CallTimer {
   TimePoint find_pause_start(TimePoint now);
   // Returns the earliest start of a call that may have released a kernel lock just before `now`, or `now`.
   TimePoint find_lock_holder_start(const Request& request, const CallState& call, TimePoint now);
+  // True if a WRITE of `inode` that has arrived at `begin` may have waited for the end of a stall.
+  bool is_queued_behind_stall(InodeId inode, TimePoint begin) const;
   void update_write_stall(const Request& request, const CallState& call, TimePoint begin, TimePoint now);
 
   // Returns true if every call that began at `start_time` has been failed by `now`.
@@ -153,8 +157,8 @@ class CallTimer {
   std::optional<TimePoint> heartbeat_time_;
   std::optional<Stall> last_pause_;
   std::vector<Stall> recent_stalls_;
-  // The last stalled write of each inode. After its reply it keeps the inode lock while it waits for the
-  // pages of READs, so its stall ends with theirs.
+  // The last write of each inode that has stalled, or was queued behind a stall. After its reply it keeps the
+  // inode lock while it waits for the pages of READs, so its stall ends with theirs.
   std::map<InodeId, Stall> write_stalls_;
   // The time of the last timeout under each kernel lock, by inode.
   std::map<InodeId, TimePoint> timeout_times_;

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <random>
+
 #include "fuse/node_table.h"
 
 namespace gyrefs::fuse {
@@ -309,6 +311,55 @@ TEST_F(CallTimerTest, PromptCallsDoNotPassOnTheStartOfAStalledCall) {
   for (uint32_t thread_id = 2; thread_id < 10; ++thread_id)
     ASSERT_TRUE(serve_request(thread_id, {FUSE_WRITE, kFile + thread_id, 500ms}));
   EXPECT_TRUE(serve_request(10, {FUSE_WRITE, kFile + 10, 54s}));
+}
+
+TEST_F(CallTimerTest, StaggeredWritesDoNotPassOnTheStartOfAStalledWrite) {
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 1500ms}));
+  for (uint32_t thread_id = 2; thread_id < 100; ++thread_id) {
+    now_ += 500ms;
+    ASSERT_TRUE(serve_request(thread_id, {FUSE_WRITE}));
+  }
+  EXPECT_TRUE(serve_request(100, {FUSE_WRITE, kFile, 54s}));
+}
+
+TEST_F(CallTimerTest, QueueOfWritesKeepsTheTimeoutOfItsStall) {
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 30s}));
+  for (uint32_t thread_id = 2; thread_id < 128; ++thread_id)
+    ASSERT_TRUE(serve_request(thread_id, {FUSE_WRITE, kFile, 60ms}));
+  EXPECT_FALSE(serve_request(128, {FUSE_WRITE, kFile, kEndlessStall}));
+  EXPECT_EQ(get_elapsed_time(), kTimeout);
+}
+
+TEST_F(CallTimerTest, QueueOfWritesThatAdvancesOutlastsTheLimitOfACall) {
+  ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 1500ms}));
+  for (uint32_t thread_id = 2; thread_id < 2048; ++thread_id)
+    ASSERT_TRUE(serve_request(thread_id, {FUSE_WRITE, kFile, 60ms}));
+}
+
+TEST_F(CallTimerTest, RandomCallFailsOnlyIfItStallsOrFollowsATimeoutUnderItsLock) {
+  constexpr std::array<uint32_t, 5> kOpcodes{FUSE_WRITE, FUSE_WRITE, FUSE_FSYNC, FUSE_FALLOCATE,
+                                             FUSE_SETXATTR};
+  constexpr std::array<Duration, 4> kMaxIdleTimes{1ms, 40ms, 300ms, 1100ms};
+  std::mt19937 random(1);
+  const auto draw_duration = [&](Duration max_duration) { return max_duration / 1000 * (random() % 1000); };
+  std::map<InodeId, TimePoint> timeout_times;
+  for (int round = 0; round < 400; ++round) {
+    const Duration max_idle_time = kMaxIdleTimes.at(random() % kMaxIdleTimes.size());
+    const uint32_t inode_count = 1 + random() % 2;
+    for (int index = 0; index < 300; ++index) {
+      const bool stalls = index == 0 || random() % 200 == 0;
+      const Step step{index == 0 ? FUSE_WRITE : kOpcodes.at(random() % kOpcodes.size()),
+                      kFile + random() % inode_count,
+                      stalls ? CallTimer::kStallDuration + draw_duration(kCallLimit)
+                             : draw_duration(CallTimer::kStallDuration)};
+      now_ += draw_duration(max_idle_time);
+      const bool follows_timeout =
+          timeout_times.contains(step.inode) && now_ <= timeout_times[step.inode] + CallTimer::kStallDuration;
+      if (serve_request(1 + random() % 2048, step)) continue;
+      ASSERT_TRUE(stalls || follows_timeout) << "round " << round << ", request " << index;
+      timeout_times[step.inode] = now_;
+    }
+  }
 }
 
 TEST_F(CallTimerTest, RenamesOfDifferentDirectoriesShareOneTimeout) {
