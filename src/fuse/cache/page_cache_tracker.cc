@@ -161,8 +161,13 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
     TaskGroup attempt(environment_.runtime);
     pending.is_running = true;
     attempt.spawn(run_read(*state, pending, read));
-    do co_await state->changed.wait();
-    while (pending.is_running);
+    // `read` may wait for a correction of the kernel's size, which has no timeout.
+    const TimePoint deadline = std::max(pending.start_time + environment_.config.operation_timeout,
+                                        environment_.runtime.get_time() + kStalledReadDuration);
+    while (pending.is_running) {
+      if (!co_await state->changed.wait_until(deadline) && pending.is_running)
+        state->finish_read(pending, make_error(EIO, "the READ has exceeded operation_timeout"));
+    }
   }
   co_return *std::move(pending.result);
 }

@@ -41,7 +41,7 @@ class PageCacheTracker {
   void record_unrequested_pages(InodeId inode, NodeId node_id, Range range);
 
   // Serves a READ that fills the pages of `range`. The caller replies without a suspension. Fails with EIO
-  // while an invalidation of `range` has lasted for operation_timeout.
+  // once it has lasted for operation_timeout, and while an invalidation of `range` has.
   Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
   bool has_pending_reads(InodeId inode) const;
   // Cancels the ReadFunction of each running READ of `inode`, and calls it again.

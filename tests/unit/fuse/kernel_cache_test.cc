@@ -364,7 +364,6 @@ TEST_F(KernelCacheTest, StalledPageFaultThatBlocksTheRemovalOfAMarkerSucceeds) {
   simulator_.run(tasks.join());
 }
 
-// An open bug: read_checked_pages waits for the raise above an obsolete size without a deadline.
 TEST_F(KernelCacheTest, PageReadBehindAStalledRaiseEndsAtTheOperationTimeout) {
   const Request request = make_request(FUSE_READ);
   const auto read_part = [](size_t size) -> Task<Reply> { co_return BufferList{Buffer::allocate(size)}; };
@@ -379,7 +378,7 @@ TEST_F(KernelCacheTest, PageReadBehindAStalledRaiseEndsAtTheOperationTimeout) {
   Event answered;
   tasks.spawn(set_event_after(cache_.read_pages(request, {0, kSectorSize}, read), &answered));
   simulator_.run_for(2 * simulator_.get_environment().config.operation_timeout);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered.is_set()), "answered");
+  EXPECT_TRUE(answered.is_set());
   barrier_passed_->set();
   simulator_.run(tasks.join());
 }
