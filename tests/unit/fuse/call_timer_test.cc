@@ -334,6 +334,8 @@ TEST_F(CallTimerTest, QueueOfWritesThatAdvancesOutlastsTheLimitOfACall) {
   ASSERT_TRUE(serve_request(1, {FUSE_WRITE, kFile, 1500ms}));
   for (uint32_t thread_id = 2; thread_id < 2048; ++thread_id)
     ASSERT_TRUE(serve_request(thread_id, {FUSE_WRITE, kFile, 60ms}));
+  // An expected failure: the kernel runs the appends of a mount one at a time.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_elapsed_time(), kCallLimit), "kCallLimit");
 }
 
 TEST_F(CallTimerTest, RandomCallFailsOnlyIfItStallsOrFollowsATimeoutUnderItsLock) {
