@@ -429,6 +429,33 @@ TEST_F(LapseTest, ReleaseOfALockOutlastsTheLossOfAClaim) {
   EXPECT_OK(observer_.run(make_lock(observer_, locked)));
 }
 
+// The first lapse follows the record of the hole, and the second that of the repeated reservations.
+TEST_F(LapseTest, ZeroingOfARangeOutlastsTwoLapses) {
+  const ChangeOutcome* outcome = nullptr;
+  const auto zeroing = node_.start([&outcome, file = file_](FileSystem& fs) -> Task<Status> {
+    outcome = co_await GetChangeOutcome();
+    co_return co_await fs.zero_range(file, {1, 3}, /*keep_size=*/true, {});
+  });
+  const auto run_until = [&](auto condition) {
+    while (!condition() && !zeroing->has_value()) simulator_.run_for(10us);
+    ASSERT_FALSE(zeroing->has_value());
+  };
+  run_until([&] { return outcome != nullptr && outcome->state != ChangeOutcome::State::kWithoutEffect; });
+  hold_replies();
+  wait_for_recovery();
+  network_.heal_all();
+  run_until([&] { return get_counter("resumption_count") == 1; });
+  ASSERT_EQ(get_counter("probe_change_applied_before_lapse"), 1);
+  run_until([&] { return !node_.get_instance().get_inodes().get(inode_)->dirty.is_empty(); });
+  const Incarnation successor = node_.get_incarnation();
+  network_.isolate(node_.get_host());
+  wait_until([&] { return get_view().is_lapsed(successor); });
+  network_.heal_all();
+  EXPECT_OK(wait_for_result(zeroing));
+  EXPECT_EQ(get_counter("resumption_count"), 2);
+  EXPECT_EQ(observer_.read_file(inode_), std::string("f\0\0st", 5));
+}
+
 TEST_F(LapseTest, JoinDelayAfterRepeatedPausesExpelsNoNode) {
   constexpr uint64_t kPauseCount = 8;
   for (uint64_t index = 0; index < kPauseCount; ++index) {
