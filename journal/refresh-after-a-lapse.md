@@ -32,6 +32,18 @@ These options were rejected from reading, without a measurement:
 | A page READ that awaits the refresh gets no grace period | With one invalidation for each inode, that period is 1 ms unless the READ has been restarted before. |
 | A larger list of unmatched interrupts | Any bound loses one. The kernel repeats an INTERRUPT after EAGAIN. |
 
+## Result
+
+128 ranks on one mount repeated the 33 operations of `rank_operations.py` through three pauses in a row, with the default lease, on 32 cores at a load average of about 125.
+No call failed. These are the times from the second and the third resumption until every rank had finished a further iteration:
+
+| Open files | Time | Refreshes in three lapses |
+|---|---|---|
+| 15,100 descriptors of one file, and three inodes for each rank | 1.1 s, 0.8 s | 1,158 |
+| 15,100 different files, and the same | 2.9 s, 3.1 s | 46,467 |
+
+With different files, the resumption itself took about 2 s more.
+
 ## Cost
 
 A write-only file needs one more query of its attributes in each incarnation, and its writes wait for that. Each request has an entry in a hash table, and each

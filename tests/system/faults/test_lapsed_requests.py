@@ -16,6 +16,8 @@ from lost_locks_support import Interpreter
 from rank_operations import OPERATIONS, RankGroup
 from system_calls import UNPRIVILEGED_ID, drop_privileges, get_cached_size
 
+pytestmark = pytest.mark.fixed_expulsion_timeout
+
 CLUSTER_OPTIONS = {"nodes": 2, "managers": 1, "block_servers": 3, "lease_duration": SHORT_LEASE,
                    "expulsion_timeout": None}
 
