@@ -5,9 +5,7 @@
 namespace gyrefs::token {
 
 PinRequest::~PinRequest() {
-  if (!is_linked()) return;
-  unlink();
-  token->update();
+  if (is_linked()) token->remove_request(*this);
 }
 
 void CachedToken::add_request(PinRequest& request) {
@@ -15,6 +13,13 @@ void CachedToken::add_request(PinRequest& request) {
   waiters_.push_back(request);
   serve_waiter(request);
   if (request.state == PinRequest::State::kDenied) update();
+}
+
+void CachedToken::remove_request(PinRequest& request) {
+  request.unlink();
+  if (context_.tasks.is_cancelled()) return;
+  if (request.request_id != 0) cancel_if_abandoned(request.request_id);
+  update();
 }
 
 bool CachedToken::start_release(ReleaseWaiter& waiter) {
@@ -50,7 +55,6 @@ void CachedToken::update() {
     PinRequest& waiter = *entry++;
     if (waiter.request_id == 0) serve_waiter(waiter);
   }
-  cancel_abandoned_requests();
   start_revocations(TokenMode::kNone);
   start_revocations(TokenMode::kRead);
   release_waiters_.remove_and_dispose_if(
@@ -153,13 +157,11 @@ void CachedToken::send_request(PinRequest& waiter) {
 }
 
 // A cancelled request stays unanswered until kDeny or its grant arrives.
-void CachedToken::cancel_abandoned_requests() {
-  for (auto& [id, request] : server_requests_) {
-    if (request.is_cancelled || std::ranges::find(waiters_, id, &PinRequest::request_id) != waiters_.end())
-      continue;
-    request.is_cancelled = true;
-    context_.shards.send(request.message.make_reply(MessageType::kCancel));
-  }
+void CachedToken::cancel_if_abandoned(uint64_t request_id) {
+  if (std::ranges::find(waiters_, request_id, &PinRequest::request_id) != waiters_.end()) return;
+  ServerRequest& request = server_requests_.at(request_id);
+  request.is_cancelled = true;
+  context_.shards.send(request.message.make_reply(MessageType::kCancel));
 }
 
 // The marked ranges are split around pins, so that no part waits for the pins of another part.

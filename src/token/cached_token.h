@@ -60,6 +60,8 @@ class CachedToken {
 
   // Pins `request` at once if possible, and queues it otherwise.
   void add_request(PinRequest& request);
+  // Unpins or cancels `request`.
+  void remove_request(PinRequest& request);
   // Starts giving up waiter.range. Returns true if the caller must wait for waiter.finished.
   bool start_release(ReleaseWaiter& waiter);
   void handle_message(const TokenMessage& message);
@@ -93,7 +95,7 @@ class CachedToken {
   void serve_waiter(PinRequest& waiter);
   void finish_waiter(PinRequest& waiter, PinRequest::State state);
   void send_request(PinRequest& waiter);
-  void cancel_abandoned_requests();
+  void cancel_if_abandoned(uint64_t request_id);
   void start_revocations(TokenMode retained_mode);
   Task<> run_revocation(std::list<Revocation>::iterator revocation);
 

@@ -57,6 +57,24 @@ TEST_F(TokenTest, ReaderDowngradesWriter) {
   EXPECT_TRUE(get_tokens(1).try_pin(kData, kRead));
 }
 
+// With work in the third power of their number, these requests take hours.
+TEST_F(TokenTest, ThousandsOfRequestsOfOneNodeWaitForDisjointRanges) {
+  constexpr uint64_t kRequestCount = 8000;
+  TokenPin pin = acquire_pin(0, kData, kWrite);
+  uint64_t grant_count = 0;
+  const auto read_range = [&](Range range) -> Task<Status> {
+    const TokenPin read_pin = co_await get_tokens(1).acquire(kData, kRead, range);
+    ++grant_count;
+    co_return Status();
+  };
+  for (uint64_t index = 0; index < kRequestCount; ++index) start(1, read_range({2 * index, 2 * index + 1}));
+  simulator.run_for(50ms);
+  EXPECT_EQ(grant_count, 0);
+  pin.reset();
+  simulator.run_for(1s);
+  EXPECT_EQ(grant_count, kRequestCount);
+}
+
 TEST_F(TokenTest, WideRevokeDoesNotWaitForUnrelatedPin) {
   TokenPin pin = acquire_pin(0, kData, kWrite, {0, 10});
   EXPECT_TRUE(*start_acquire(1, kData, kWrite, {10, 20}));
