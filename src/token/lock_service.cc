@@ -31,6 +31,14 @@ void LockService::File::release_lock(OwnerKey owner, Range range, TokenMode reta
   owner_ids.erase(id);
 }
 
+void LockService::File::erase_waiters_if(absl::FunctionRef<bool(Waiter&)> predicate) {
+  std::erase_if(waiters, [&](Waiter& waiter) {
+    if (!predicate(waiter)) return false;
+    waiter_index.erase({waiter.client, waiter.request.request_id});
+    return true;
+  });
+}
+
 LockService::LockService(const Environment& environment, cluster::Membership& membership,
                          rpc::RpcServer& server)
     : environment_(environment),
@@ -78,8 +86,8 @@ void LockService::handle_message(Incarnation client, const TokenMessage& message
     return;
   }
   File& file = files_[key];
-  const auto is_cancelled = [&](const auto& waiter) {
-    return waiter.client == client && waiter.request.request_id == message.request_id;
+  const auto is_cancelled = [&](const auto& entry) {
+    return entry.second.client == client && entry.second.request.request_id == message.request_id;
   };
   switch (message.type) {
     case MessageType::kClaim:
@@ -92,18 +100,8 @@ void LockService::handle_message(Incarnation client, const TokenMessage& message
       file.release_lock({client, message.owner}, message.range, message.mode);
       break;
     case MessageType::kCancel:
-      // A periodic signal would otherwise restart the kFairnessTimeout of a request without limit.
-      if (const auto waiter = std::ranges::find_if(file.waiters, is_cancelled);
-          waiter != file.waiters.end() &&
-          !file.table.find_conflict(file.describe_request(client, waiter->request))) {
-        grant_request(file, client, waiter->request);
-        file.waiters.erase(waiter);
+      if (cancel_waiter(file, client, message.request_id) || std::erase_if(close_checks_, is_cancelled) == 0)
         break;
-      }
-      if (std::erase_if(file.waiters, is_cancelled) == 0 &&
-          std::erase_if(close_checks_, [&](const auto& entry) { return is_cancelled(entry.second); }) == 0) {
-        break;
-      }
       [[fallthrough]];
     case MessageType::kBarrier:
       shards_.send(client, message.make_reply(MessageType::kDeny));
@@ -114,14 +112,28 @@ void LockService::handle_message(Incarnation client, const TokenMessage& message
     default:
       break;
   }
-  serve_waiters(key);
+  schedule_waiter_scan(key);
+}
+
+bool LockService::cancel_waiter(File& file, Incarnation client, uint64_t request_id) {
+  const auto entry = file.waiter_index.extract({client, request_id});
+  if (entry.empty()) return false;
+  const TokenMessage& request = entry.mapped()->request;
+  if (file.table.find_conflict(file.describe_request(client, request))) {
+    shards_.send(client, request.make_reply(MessageType::kDeny));
+  } else {
+    // A periodic signal would otherwise restart the kFairnessTimeout of a request without limit.
+    grant_request(file, client, request);
+  }
+  file.waiters.erase(entry.mapped());
+  return true;
 }
 
 void LockService::handle_view_change() {
   intents_.remove_clients([this](Incarnation client) { return shards_.is_released(client, {}); });
   for (auto entry = files_.begin(); entry != files_.end();) {
     auto& [key, file] = *entry++;
-    std::erase_if(file.waiters, [&](const Waiter& waiter) { return !shards_.is_active(waiter.client); });
+    file.erase_waiters_if([&](const Waiter& waiter) { return !shards_.is_active(waiter.client); });
     for (auto id = file.owner_ids.begin(); id != file.owner_ids.end();) {
       const auto [owner, holder] = *id++;
       if (!shards_.is_released(owner.first, {})) continue;
@@ -156,6 +168,7 @@ bool LockService::try_to_answer_reclaim(Incarnation client, const TokenMessage& 
 void LockService::add_request(File& file, Incarnation client, const TokenMessage& request) {
   if (request.policy == AcquirePolicy::kWait) {
     file.waiters.push_back({client, request, environment_.runtime.get_time(), std::nullopt});
+    file.waiter_index[{client, request.request_id}] = std::prev(file.waiters.end());
   } else {
     answer_request(file, client, request);
   }
@@ -190,7 +203,7 @@ void LockService::finish_close_check(uint64_t check_id) {
   if (!shards_.is_active(check.client)) return;
   const FileKey key{check.request.inode, check.request.family};
   answer_request(files_[key], check.client, check.request, check.holder);
-  serve_waiters(key);
+  schedule_waiter_scan(key);
 }
 
 Task<> LockService::expire_close_checks() {
@@ -241,11 +254,11 @@ void LockService::serve_waiters(FileKey key) {
   const TimePoint now = environment_.runtime.get_time();
   RangeSet awaited;
   RangeSet awaited_for_writing;
-  std::erase_if(file.waiters, [&](Waiter& waiter) {
+  environment_.metrics.get_counter("lock_waiter_visit_count") += file.waiters.size();
+  file.erase_waiters_if([&](Waiter& waiter) {
     const HeldRange required = file.describe_request(waiter.client, waiter.request);
-    if (file.table.find_conflict(required)) {
-      waiter.overtake_time.reset();
-    } else {
+    if (!file.table.find_conflict(required)) {
+      // Short locks of others do not restart this time, because the request would then yield without limit.
       if (!waiter.overtake_time) waiter.overtake_time = now + kFairnessTimeout;
       // An owner of locks on the file does not yield, because the earlier waiters may be waiting for it.
       const bool yields =
@@ -261,7 +274,22 @@ void LockService::serve_waiters(FileKey key) {
     if (required.mode == TokenMode::kWrite) awaited_for_writing.insert(required.range);
     return false;
   });
-  if (file.owners.empty() && file.waiters.empty() && !file.has_timer) files_.erase(key);
+  if (file.is_unused()) files_.erase(key);
+}
+
+void LockService::schedule_waiter_scan(FileKey key) {
+  File& file = files_.at(key);
+  if (file.is_unused()) {
+    files_.erase(key);
+  } else if (!file.waiters.empty() && !std::exchange(file.is_scan_scheduled, true)) {
+    tasks_.spawn(run_waiter_scan(key));
+  }
+}
+
+Task<> LockService::run_waiter_scan(FileKey key) {
+  co_await environment_.runtime.yield();
+  files_.at(key).is_scan_scheduled = false;
+  serve_waiters(key);
 }
 
 Task<> LockService::serve_waiters_later(FileKey key) {

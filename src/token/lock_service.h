@@ -40,7 +40,7 @@ class LockService : ShardServer::Handler {
     Incarnation client;
     TokenMessage request;
     TimePoint arrival_time;
-    // Set while only earlier waiters block the request.
+    // Set once only earlier waiters have blocked the request.
     std::optional<TimePoint> overtake_time;
   };
 
@@ -49,13 +49,19 @@ class LockService : ShardServer::Handler {
     HeldRange describe_request(Incarnation client, const TokenMessage& request) const;
     void add_lock(Incarnation client, const TokenMessage& request);
     void release_lock(OwnerKey owner, Range range, TokenMode retained_mode);
+    void erase_waiters_if(absl::FunctionRef<bool(Waiter&)> predicate);
+    bool is_unused() const { return owners.empty() && waiters.empty() && !has_timer && !is_scan_scheduled; }
 
     RangeTable table;
     std::map<OwnerKey, HolderId> owner_ids;
     std::map<HolderId, Owner> owners;
     HolderId next_owner_id = 1;
+    // In the order of their arrival.
     std::list<Waiter> waiters;
+    // By client and request id.
+    std::map<std::pair<Incarnation, uint64_t>, std::list<Waiter>::iterator> waiter_index;
     bool has_timer = false;
+    bool is_scan_scheduled = false;
   };
 
   void handle_message(Incarnation client, const TokenMessage& message) override;
@@ -69,6 +75,8 @@ class LockService : ShardServer::Handler {
   }
 
   void add_request(File& file, Incarnation client, const TokenMessage& request);
+  // Answers the cancelled request. Returns false if it is no waiter.
+  bool cancel_waiter(File& file, Incarnation client, uint64_t request_id);
   // Answers a kFindConflict, or a kAcquire that does not wait. `checked_holder` is known to be open.
   void answer_request(File& file, Incarnation client, const TokenMessage& request,
                       std::optional<OwnerKey> checked_holder = {});
@@ -82,6 +90,9 @@ class LockService : ShardServer::Handler {
   // Grants what can be granted, and deletes the file's entry if it is unused.
   void serve_waiters(FileKey key);
   Task<> serve_waiters_later(FileKey key);
+  // serve_waiters visits every waiter, so all messages of one turn of the event loop share one call.
+  void schedule_waiter_scan(FileKey key);
+  Task<> run_waiter_scan(FileKey key);
 
   Environment environment_;
   ShardServer shards_;

@@ -145,6 +145,46 @@ TEST_F(LockTest, FairnessTimesOut) {
   EXPECT_EQ(*reader, Status());
 }
 
+TEST_F(LockTest, ShortLocksOfAFreeRecordYieldOnlyOnceToABlockedWaiter) {
+  ASSERT_OK(try_lock(0, make_lock(kRead, {0, 1})));
+  start_blocking_lock(1, make_lock(kWrite));
+  constexpr uint64_t kRankCount = 12;
+  uint64_t finished_count = 0;
+  const auto lock_and_unlock = [&](uint64_t owner) -> Task<Status> {
+    FileLock lock = make_lock(kWrite, {100, 108});
+    lock.owner = owner;
+    CO_RETURN_IF_ERROR(co_await get_node(2).locks.set_lock(lock, &cancellations_[2]));
+    lock.mode = kNone;
+    ++finished_count;
+    co_return co_await get_node(2).locks.set_lock(lock);
+  };
+  for (uint64_t owner = 1; owner <= kRankCount; ++owner) start(2, lock_and_unlock(owner));
+  simulator.run_for(4500ms);
+  EXPECT_EQ(finished_count, kRankCount);
+}
+
+TEST_F(LockTest, MessagesThatArriveTogetherShareOneScanOfTheWaiters) {
+  constexpr uint64_t kWaiterCount = 3000;
+  ASSERT_OK(try_lock(0, make_lock(kWrite)));
+  std::vector<decltype(start_blocking_lock(0, {}))> results;
+  for (uint64_t owner = 0; owner < kWaiterCount; ++owner) {
+    FileLock lock = make_lock(kWrite, {owner, owner + 1});
+    lock.owner = owner;
+    const size_t node = 1 + owner % 2;
+    results.push_back(start(node, get_node(node).locks.set_lock(lock, &cancellations_[node])));
+  }
+  simulator.run_for(100ms);
+  cancellations_[1].set();
+  simulator.run_for(100ms);
+  ASSERT_OK(try_lock(0, make_lock(kNone)));
+  simulator.run_for(100ms);
+  for (uint64_t owner = 0; owner < kWaiterCount; ++owner) {
+    ASSERT_TRUE(*results[owner]);
+    EXPECT_EQ(has_error(results[owner]->value(), EINTR), owner % 2 == 0);
+  }
+  EXPECT_LE(simulator.get_counter_total("lock_waiter_visit_count"), 50 * kWaiterCount);
+}
+
 TEST_F(LockTest, InterruptedRequestThatOnlyYieldsIsGranted) {
   ASSERT_OK(try_lock(0, make_lock(kRead)));
   start_blocking_lock(1, make_lock(kWrite));
