@@ -1,0 +1,17 @@
+# Thousands of queued token requests make their node lapse repeatedly (open)
+
+Found by an independent core test, model-labelled, on release 0.5.0 with default settings.
+
+4,096 threads of one mount read disjoint ranges of a file whose writer, on another node, was paused for 2 s. The reading node, which had no fault, then lapsed three and four times in two runs, and all reads failed.
+The same threads on 32 files finished in 4 s. With 2,048 threads nothing failed, but reads and writes each took the daemon about 3 s of processor time.
+
+## Cause
+
+`perf` showed 93% of the daemon's time in `CachedToken::cancel_abandoned_requests`. It searches all waiters for each request to the server, and `update` calls it after each grant and each end of a pin.
+So W queued requests cost about W^3 steps, and a batch of grants is handled without a suspension. The lease ends meanwhile, and the resumption repeats all calls at once, which rebuilds the queue.
+
+## Suggested fix
+
+Count the waiters of each request, and cancel it when the last one leaves. `has_local_conflict`, `send_request` and `handle_answer` scan the same lists, so index the waiters by range and by request.
+
+Test: `test_many_queued_reads_do_not_make_their_node_lapse` in `tests/system/known_issues/test_known_issues_core.py`. It runs only with `--runxfail`, because it takes 2 minutes.
