@@ -1,0 +1,97 @@
+"""Open bugs of snapshots, quotas and the repair. Each test asserts the promised result."""
+
+import contextlib
+import errno
+import functools
+import os
+import subprocess
+import time
+
+from harness import KIB, make_command, open_descriptor, run_concurrently, run_gyrefs
+from known_issue_support import is_successful, mark_known_issue
+from system_calls import open_on_failing_node
+
+
+@mark_known_issue("only the start of the command checks for a stored .snapshots entry", strict=True)
+def test_entry_that_is_added_during_a_creation_hides_no_snapshot(make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1)
+    (cluster.mounts[0] / "file").touch()
+    # The creation waits until the lease of this node has ended.
+    cluster.pause("node-2")
+    with subprocess.Popen(make_command("snapshot", "create", cluster.mounts[0], "backup")) as creation:
+        time.sleep(1.5)
+        with contextlib.suppress(FileExistsError):
+            (cluster.mounts[1] / ".snapshots").mkdir()
+    cluster.resume("node-2")
+    assert creation.returncode != 0 or (cluster.mounts[0] / ".snapshots/backup/file").exists()
+
+
+def overwrite_until(path, offset, size, end_time):
+    """Returns the name of the first error, or None if every write before end_time succeeds."""
+    with open_descriptor(path, os.O_WRONLY) as descriptor:
+        try:
+            while time.monotonic() < end_time:
+                os.pwrite(descriptor, bytes(size), offset)
+                time.sleep(1)
+        except OSError as error:
+            return errno.errorcode[error.errno]
+    return None
+
+
+@mark_known_issue("each overwrite waits for credit of its full length", strict=False)
+def test_overwrites_succeed_if_the_remaining_quota_fits_one_write(make_cluster):
+    node_count, rank_count, write_size = 8, 512, 32 * KIB
+    cluster = make_cluster(nodes=node_count, block_servers=3, managers=1, operation_timeout="8s")
+    project = cluster.mounts[0] / "project"
+    project.mkdir()
+    run_gyrefs("project", "create", project)
+    (project / "checkpoint").write_bytes(bytes(rank_count * write_size))
+    hard_limit = rank_count * write_size + write_size * 3 // 2
+    run_gyrefs("quota", "set", project, "--project", f"--bytes={hard_limit}")
+    paths = cluster.get_paths("project/checkpoint")
+    end_time = time.monotonic() + 15
+    error_names = run_concurrently([
+        functools.partial(overwrite_until, paths[rank % node_count], rank * write_size, write_size, end_time)
+        for rank in range(rank_count)])
+    assert set(error_names) == {None}
+
+
+@mark_known_issue("the repair excludes all nodes before it refuses the mounted ones", strict=True)
+def test_lapsed_node_resumes_beside_a_refused_repair(make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1, expulsion_timeout="20s")
+    # The delay lets the command start before the descriptor is opened, which exec would flush.
+    command = ["sh", "-c", 'sleep 7; exec "$@"', "sh", *make_command("fsck", cluster.config_path, "--repair")]
+    with subprocess.Popen(command) as repair, open_on_failing_node(cluster.mounts[1] / "file") as descriptor:
+        cluster.pause("node-1")
+        time.sleep(9)
+        cluster.resume("node-1")
+        has_resumed = is_successful(os.write, descriptor, b"data")
+    assert (repair.returncode, has_resumed) == (1, True)
+
+
+def create_linked_directories(root, indexes):
+    for index in indexes:
+        (root / f"run{index}").mkdir()
+        os.link(root / "terrain", root / f"run{index}/terrain")
+
+
+@mark_known_issue("the scan locks the directories of all links of a file at once", strict=False)
+def test_project_scan_of_a_file_with_many_links_blocks_no_directory(make_cluster):
+    directory_count, worker_count = 20000, 4
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1)
+    root, remote_root = cluster.get_paths("runs")
+    root.mkdir()
+    (root / "terrain").touch()
+    run_concurrently([
+        functools.partial(create_linked_directories, root, range(worker, directory_count, worker_count))
+        for worker in range(worker_count)])
+    longest_duration = 0
+    with subprocess.Popen(make_command("project", "create", remote_root)) as scan:
+        while scan.poll() is None:
+            start_time = time.monotonic()
+            for index in range(0, directory_count, directory_count // 10):
+                is_successful(os.listdir, root / f"run{index}")
+            longest_duration = max(longest_duration, time.monotonic() - start_time)
+            time.sleep(0.1)
+    assert scan.returncode == 0
+    assert longest_duration < 2
