@@ -1,4 +1,4 @@
-# Behind one blocked waiter, a free record is locked once in 2 s, or never (open)
+# Behind one blocked waiter, a free record is locked once in 2 s, or never
 
 Found by an independent core test, model-labelled, on release 0.5.0 with default settings. No fault is needed.
 
@@ -10,8 +10,8 @@ The manual promises at most 4 s if no held lock conflicts.
 
 `LockService::serve_waiters` resets `overtake_time` whenever a held lock conflicts, however briefly. Each grant therefore restarts `kFairnessTimeout` for the other waiters of the record.
 
-## Suggested fix
+## Fix
 
-Count the timeout from the arrival of a request, and never reset it.
+The time is no longer reset. It still starts when a request is first free, and not at its arrival, so a reader that has waited for a lock does not overtake an earlier writer at once. There is no cost.
 
-Test: `test_free_record_is_locked_within_4_s_behind_a_blocked_waiter` in `tests/system/known_issues/test_known_issues_core.py`.
+Test: `ShortLocksOfAFreeRecordYieldOnlyOnceToABlockedWaiter`.

@@ -1,4 +1,4 @@
-# A long queue of lock waiters deposes each manager in turn (open)
+# A long queue of lock waiters deposes each manager in turn
 
 Found by an independent core test, model-labelled, on release 0.5.0 with default settings. No fault is needed.
 
@@ -20,9 +20,13 @@ Each row is one run on a busy machine. The threshold depends on the processor.
 Once that lease is lost, all nodes repeat their requests. The next server defers them until every member has reported, and `ShardServer::advance_rebuild` then handles all of them without a suspension.
 So that server loses its lease too, however the waiters are spread over nodes.
 
-## Suggested fix
+## Fix
 
-Examine only the new waiter at an arrival, and only those that a release can unblock, as `TokenQueue` does. Handle deferred requests in bounded steps.
-A cancellation and a deadlock probe also take linear time.
+A message now only schedules the scan of its file's waiters, which runs once in the next turn of the event loop. The longer a scan takes, the more messages share the next one, and the lease is renewed between two scans.
+The deferred requests of a rebuild share one scan too. A cancellation finds its waiter by an index.
 
-Test: `test_long_lock_queue_does_not_depose_a_manager` in `tests/system/known_issues/test_known_issues_core.py`. It runs only with `--runxfail`, because it takes 11,200 process ids.
+Examining only the waiters that a message can affect, as `TokenQueue` does, would not help `flock`, where each release affects all of them, and it needs the fairness rule a second time.
+
+**Cost:** a blocking request is granted one turn later. **What remains:** each handover still visits every waiter, so a queue of W waiters for one range takes W^2/2 steps to drain, although without blocking the manager.
+
+Test: `MessagesThatArriveTogetherShareOneScanOfTheWaiters` bounds `lock_waiter_visit_count`.

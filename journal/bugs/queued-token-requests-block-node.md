@@ -1,4 +1,4 @@
-# Thousands of queued token requests make their node lapse repeatedly (open)
+# Thousands of queued token requests make their node lapse repeatedly
 
 Found by an independent core test, model-labelled, on release 0.5.0 with default settings.
 
@@ -10,8 +10,9 @@ The same threads on 32 files finished in 4 s. With 2,048 threads nothing failed,
 `perf` showed 93% of the daemon's time in `CachedToken::cancel_abandoned_requests`. It searches all waiters for each request to the server, and `update` calls it after each grant and each end of a pin.
 So W queued requests cost about W^3 steps, and a batch of grants is handled without a suspension. The lease ends meanwhile, and the resumption repeats all calls at once, which rebuilds the queue.
 
-## Suggested fix
+## Fix
 
-Count the waiters of each request, and cancel it when the last one leaves. `has_local_conflict`, `send_request` and `handle_answer` scan the same lists, so index the waiters by range and by request.
+Only the end of a waiter can abandon a request, so that is now the only place that looks, and only for that waiter's request. `has_local_conflict`, `send_request` and `handle_answer` still scan the waiters.
+That leaves W^2 simple steps, about 2 s in all for 8,000 requests in the simulator on a busy machine. An index by range would end that too, but costs every pin on the main job's path. The fix has no cost.
 
-Test: `test_many_queued_reads_do_not_make_their_node_lapse` in `tests/system/known_issues/test_known_issues_core.py`. It runs only with `--runxfail`, because it takes 2 minutes.
+Test: `ThousandsOfRequestsOfOneNodeWaitForDisjointRanges`, which does not end in useful time without the fix.

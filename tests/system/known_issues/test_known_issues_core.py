@@ -4,16 +4,13 @@ import contextlib
 import fcntl
 import multiprocessing
 import os
-import resource
-import struct
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import MIB, open_descriptor, wait_until
+from harness import open_descriptor, wait_until
 from known_issue_support import is_successful, mark_known_issue
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -24,21 +21,6 @@ CLUSTER_OPTIONS = {"nodes": 3, "block_servers": 3, "managers": 1, "expulsion_tim
 @pytest.fixture
 def cluster(request, make_cluster):
     return make_cluster(**CLUSTER_OPTIONS | getattr(request, "param", {}))
-
-
-def set_lock(descriptor, lock_type, start=0, length=0):
-    """Sets an OFD lock, and waits for it. The `length` 0 extends to the end of the file."""
-    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW,
-                struct.pack("hhqqi", lock_type, os.SEEK_SET, start, length, 0))
-
-
-def lock_and_unlock(descriptor, start, length):
-    for lock_type in (fcntl.F_WRLCK, fcntl.F_UNLCK):
-        set_lock(descriptor, lock_type, start, length)
-
-
-def open_descriptors(stack, paths, count):
-    return [stack.enter_context(open_descriptor(paths[index % len(paths)])) for index in range(count)]
 
 
 def count_log_lines(cluster, text):
@@ -57,66 +39,6 @@ def pause_process(cluster, name):
 def pause_until_lapse(cluster, name):
     cluster.pause(name)
     wait_until(lambda: count_log_lines(cluster, f"recorded a lapse of {name}") > 0)
-
-
-@pytest.mark.xfail(reason="each lock message scans all waiters; the test takes 11,200 process ids",
-                   raises=AssertionError, run=False)
-@pytest.mark.parametrize("cluster", [{"nodes": 16, "managers": 3}], indirect=True)
-def test_long_lock_queue_does_not_depose_a_manager(cluster):
-    rank_count = 11200
-    paths = cluster.get_paths("checkpoint")
-    election_count = count_log_lines(cluster, "became the cluster manager")
-    with contextlib.ExitStack() as stack:
-        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
-        holder, *ranks = open_descriptors(stack, paths, rank_count + 1)
-        set_lock(holder, fcntl.F_WRLCK)
-        with ThreadPoolExecutor(rank_count) as pool:
-            for index, rank in enumerate(ranks):
-                pool.submit(lock_and_unlock, rank, index * 8 * MIB, MIB)
-            time.sleep(10)
-            # Repeats the requests at a new lock server, as a rolling restart does.
-            for name in ("manager-0", "manager-1", "manager-2"):
-                with pause_process(cluster, name):
-                    time.sleep(5)
-            time.sleep(20)
-            set_lock(holder, fcntl.F_UNLCK)
-    assert count_log_lines(cluster, "became the cluster manager") <= election_count + 3
-
-
-@pytest.mark.xfail(reason="each grant compares all requests with all waiters; the test takes 2 minutes",
-                   raises=AssertionError, run=False)
-def test_many_queued_reads_do_not_make_their_node_lapse(cluster):
-    thread_count, read_size = 4096, 256
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(thread_count) as pool:
-        writer, reader, other_writer = open_descriptors(stack, cluster.get_paths("file"), 3)
-        start_event = threading.Event()
-        for offset in range(0, thread_count * read_size, read_size):
-            pool.submit(lambda offset=offset: start_event.wait() and os.pread(reader, 100, offset))
-        # The conflict keeps later grants exact.
-        os.pwrite(other_writer, b"x", 0)
-        os.pwrite(writer, bytes(thread_count * read_size), 0)
-        with pause_process(cluster, "node-0"):
-            start_event.set()
-            time.sleep(2)
-        pool.shutdown()
-        lapse_count = count_log_lines(cluster, "recorded a lapse of node-1")
-    assert lapse_count == 0
-
-
-@mark_known_issue("each grant restarts the fairness timeout of the other waiters", strict=True)
-def test_free_record_is_locked_within_4_s_behind_a_blocked_waiter(cluster):
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as pool:
-        holder, waiter, *ranks = open_descriptors(stack, cluster.get_paths("table"), 8)
-        set_lock(holder, fcntl.F_RDLCK, 0, 1)
-        pool.submit(lock_and_unlock, waiter, 0, 0)
-        time.sleep(0.5)
-        start_time = time.monotonic()
-        list(pool.map(lambda rank: lock_and_unlock(rank, 100, 8), ranks))
-        duration = time.monotonic() - start_time
-        set_lock(holder, fcntl.F_UNLCK)
-    assert duration < 8
 
 
 def upgrade_shared_lock(path, barrier):
