@@ -44,6 +44,8 @@ struct SnapshotList {
   Epoch epoch = 0;
   // In ascending order of the ids.
   std::vector<Snapshot> entries;
+  // Snapshot::request_id of the last snapshots that commands have deleted, oldest first.
+  std::vector<uint64_t> deleted_request_ids;
 
   // Returns null unless the list has the snapshot `id`, and it is not being deleted.
   const Snapshot* find_preserved(SnapshotId id) const {
@@ -53,6 +55,13 @@ struct SnapshotList {
   bool has_snapshot_of(InodeId directory) const {
     return std::ranges::any_of(
         entries, [&](const Snapshot& entry) { return entry.directory == directory && entry.is_preserved(); });
+  }
+  // Returns true if the creation with `request_id` has taken effect, even if its snapshot is deleted.
+  bool has_applied_creation(uint64_t request_id) const {
+    const auto is_result = [&](const Snapshot& entry) {
+      return entry.is_ready() && entry.request_id == request_id;
+    };
+    return std::ranges::any_of(entries, is_result) || std::ranges::count(deleted_request_ids, request_id) > 0;
   }
   bool operator==(const SnapshotList&) const = default;
 };

@@ -38,6 +38,8 @@ DiskState decode_disk_state(const proto::ClusterDisk& message) {
 proto::ClusterSnapshots encode_snapshots(const SnapshotList& snapshots) {
   proto::ClusterSnapshots message;
   message.set_epoch(snapshots.epoch);
+  message.mutable_deleted_request_ids()->Add(snapshots.deleted_request_ids.begin(),
+                                             snapshots.deleted_request_ids.end());
   for (const Snapshot& snapshot : snapshots.entries) {
     proto::ClusterSnapshots::Entry& entry = *message.add_entries();
     entry.set_id(snapshot.id);
@@ -52,6 +54,8 @@ proto::ClusterSnapshots encode_snapshots(const SnapshotList& snapshots) {
 
 Result<SnapshotList> decode_snapshots(const proto::ClusterSnapshots& message) {
   SnapshotList snapshots{.epoch = message.epoch()};
+  snapshots.deleted_request_ids.assign(message.deleted_request_ids().begin(),
+                                       message.deleted_request_ids().end());
   for (const proto::ClusterSnapshots::Entry& entry : message.entries()) {
     if (entry.state() >= kSnapshotStateNames.size())
       return make_error(EINVAL, fmt::format("snapshot state {} is out of range", entry.state()));

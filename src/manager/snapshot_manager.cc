@@ -1,6 +1,7 @@
 #include "manager/snapshot_manager.h"
 
 #include "fs/client/metanode_client.h"
+#include "fs/leader_command.h"
 #include "fs/snapshot/snapshot_admin.h"
 #include "fs/snapshot/version_registry.h"
 #include "runtime/combinators.h"
@@ -18,8 +19,15 @@ constexpr auto kGateTimeouts = std::to_array<Duration>({700ms, 700ms, 700ms, 2s,
 constexpr Duration kAttemptInterval = 1s;
 // Bounds the waits of all attempts with open gates, so that a creation ends within operation_timeout.
 constexpr Duration kCreationTimeout = 30s;
+// The length of SnapshotList::deleted_request_ids.
+constexpr size_t kMaxDeletedRequestCount = 64;
 
 bool is_unfinished(const Snapshot& snapshot) { return snapshot.state == SnapshotState::kCreating; }
+
+void mark_as_deleting(Snapshot& snapshot, Epoch epoch, cluster::SnapshotList& snapshots) {
+  snapshot.state = SnapshotState::kDeleting;
+  snapshots.epoch = epoch;
+}
 
 }  // namespace
 
@@ -44,30 +52,51 @@ SnapshotManager::SnapshotManager(const fs::NodeContext& context, rpc::RpcServer&
   tasks_.spawn(run_deletions());
   service_.add_method(this, &SnapshotManager::handle_creation);
   service_.add_method(this, &SnapshotManager::handle_deletion);
+  service_.add_method(this, &SnapshotManager::handle_epoch_query);
 }
 
 Task<Result<proto::SnapshotCommandReply>> SnapshotManager::handle_creation(
-    const proto::CreateSnapshotRequest& request, rpc::CallContext&) {
-  CO_RETURN_IF_ERROR(co_await create_snapshot(request));
+    const proto::CreateSnapshotRequest& request, rpc::CallContext& call) {
+  CO_RETURN_IF_ERROR(co_await create_snapshot(call.caller, request));
   co_await synchronize_views();
   co_return proto::SnapshotCommandReply();
 }
 
 Task<Result<proto::SnapshotCommandReply>> SnapshotManager::handle_deletion(
-    const proto::DeleteSnapshotRequest& request, rpc::CallContext&) {
-  co_await mark_as_deleting([id = request.id()](const Snapshot& snapshot) { return snapshot.id == id; });
+    const proto::DeleteSnapshotRequest& request, rpc::CallContext& call) {
+  const auto delete_snapshot = [id = request.id()](const cluster::ClusterView& view,
+                                                   cluster::SnapshotList& snapshots) {
+    const auto snapshot = std::ranges::find(snapshots.entries, id, &Snapshot::id);
+    if (snapshot == snapshots.entries.end() || !snapshot->is_preserved()) return;
+    mark_as_deleting(*snapshot, view.epoch, snapshots);
+    std::vector<uint64_t>& request_ids = snapshots.deleted_request_ids;
+    if (GYREFS_GUARD(deleted_snapshot_request)) request_ids.push_back(snapshot->request_id);
+    if (request_ids.size() > kMaxDeletedRequestCount) request_ids.erase(request_ids.begin());
+  };
+  if (get_view().snapshots.find_preserved(request.id()) != nullptr)
+    CO_RETURN_IF_ERROR(co_await commit_command(call.caller, request.lease_id(), delete_snapshot));
   co_await synchronize_views();
   co_return proto::SnapshotCommandReply();
 }
 
-Task<Status> SnapshotManager::create_snapshot(const proto::CreateSnapshotRequest& request) {
+Task<Result<proto::GetSnapshotEpochReply>> SnapshotManager::handle_epoch_query(
+    const proto::GetSnapshotEpochRequest&, rpc::CallContext&) {
+  co_await command_mutex_.acquire();
+  proto::GetSnapshotEpochReply reply;
+  reply.set_epoch(get_view().epoch);
+  co_return reply;
+}
+
+Task<Status> SnapshotManager::create_snapshot(Incarnation sender,
+                                              const proto::CreateSnapshotRequest& request) {
   const Mutex::Permit lock = co_await creation_mutex_.acquire();
-  co_await mark_as_deleting(is_unfinished);
+  co_await discard_unfinished_snapshots();
+  if (get_view().snapshots.has_applied_creation(request.request_id())) co_return Status();
   size_t preserved_count = 0;
   for (const Snapshot& snapshot : get_view().snapshots.entries) {
     if (!snapshot.is_preserved()) continue;
     if (snapshot.directory == request.directory() && snapshot.name == request.name())
-      co_return snapshot.request_id == request.request_id() ? Status() : make_error(EEXIST);
+      co_return make_error(EEXIST);
     ++preserved_count;
   }
   if (preserved_count >= kMaxSnapshotCount) co_return make_error(EMLINK, "the limit of snapshots is reached");
@@ -75,8 +104,10 @@ Task<Status> SnapshotManager::create_snapshot(const proto::CreateSnapshotRequest
   for (size_t index = 0; index < kGateTimeouts.size() && context_.runtime.get_time() < deadline;) {
     const Result<Participants> participants = co_await flush_members(deadline);
     Status status = participants.status();
-    if (status.ok()) status = co_await run_attempt(request, *participants, kGateTimeouts[index++]);
-    co_await mark_as_deleting(is_unfinished);
+    // No gate closes for a command that has failed.
+    if (status.ok()) status = co_await fs::admit_leader_command(context_, sender, request.lease_id());
+    if (status.ok()) status = co_await run_attempt(sender, request, *participants, kGateTimeouts[index++]);
+    co_await discard_unfinished_snapshots();
     if (status.ok()) context_.count_event("snapshot_creation_count");
     if (!has_error(status, EAGAIN)) co_return status;
     context_.count_event("failed_snapshot_attempt_count");
@@ -95,7 +126,7 @@ Task<Result<SnapshotManager::Participants>> SnapshotManager::flush_members(TimeP
   co_return participants;
 }
 
-Task<Status> SnapshotManager::run_attempt(const proto::CreateSnapshotRequest& request,
+Task<Status> SnapshotManager::run_attempt(Incarnation sender, const proto::CreateSnapshotRequest& request,
                                           const Participants& participants, Duration gate_timeout) {
   const Members& members = participants.members;
   const Incarnation next_incarnation = participants.next_incarnation;
@@ -109,14 +140,15 @@ Task<Status> SnapshotManager::run_attempt(const proto::CreateSnapshotRequest& re
   if (!open_status.ok()) co_return open_status;
   if (request.directory() != kRootInode && GYREFS_GUARD(snapshot_project_check))
     CO_RETURN_IF_ERROR(co_await verify_directory(*id, request.directory()));
-  co_await commit_change(
+  CO_RETURN_IF_ERROR(co_await commit_command(
+      sender, request.lease_id(),
       [id = *id, next_incarnation](const cluster::ClusterView& view, cluster::SnapshotList& snapshots) {
         // A member that has joined since had no closed gate.
         if (view.next_incarnation != next_incarnation && GYREFS_GUARD(snapshot_join)) return;
         for (Snapshot& snapshot : snapshots.entries) {
           if (snapshot.id == id && is_unfinished(snapshot)) snapshot.state = SnapshotState::kReady;
         }
-      });
+      }));
   const bool is_incomplete = std::ranges::any_of(get_view().snapshots.entries, is_unfinished);
   co_return is_incomplete ? make_error(EAGAIN, "a member has joined") : Status();
 }
@@ -199,16 +231,11 @@ Task<> SnapshotManager::synchronize_views() {
   co_await calls.join();
 }
 
-Task<> SnapshotManager::mark_as_deleting(std::function<bool(const Snapshot&)> predicate) {
-  const auto is_selected = [predicate](const Snapshot& entry) {
-    return entry.is_preserved() && predicate(entry);
-  };
-  if (std::ranges::none_of(get_view().snapshots.entries, is_selected)) co_return;
-  co_await commit_change([is_selected](const cluster::ClusterView& view, cluster::SnapshotList& snapshots) {
+Task<> SnapshotManager::discard_unfinished_snapshots() {
+  if (std::ranges::none_of(get_view().snapshots.entries, is_unfinished)) co_return;
+  co_await commit_change([](const cluster::ClusterView& view, cluster::SnapshotList& snapshots) {
     for (Snapshot& snapshot : snapshots.entries) {
-      if (!is_selected(snapshot)) continue;
-      snapshot.state = SnapshotState::kDeleting;
-      snapshots.epoch = view.epoch;
+      if (is_unfinished(snapshot)) mark_as_deleting(snapshot, view.epoch, snapshots);
     }
   });
 }
@@ -217,7 +244,7 @@ Task<> SnapshotManager::run_deletions() {
   {
     // An earlier leader may have left one.
     const Mutex::Permit lock = co_await creation_mutex_.acquire();
-    co_await mark_as_deleting(is_unfinished);
+    co_await discard_unfinished_snapshots();
   }
   while (true) {
     while (std::ranges::all_of(get_view().snapshots.entries, &Snapshot::is_preserved))
@@ -233,6 +260,14 @@ Task<> SnapshotManager::run_deletions() {
       });
     });
   }
+}
+
+Task<Status> SnapshotManager::commit_command(Incarnation sender, uint64_t lease_id,
+                                             cluster::ClusterManager::SnapshotChange change) {
+  const Mutex::Permit lock = co_await command_mutex_.acquire();
+  CO_RETURN_IF_ERROR(co_await fs::admit_leader_command(context_, sender, lease_id));
+  co_await commit_change(std::move(change));
+  co_return Status();
 }
 
 Task<> SnapshotManager::commit_change(cluster::ClusterManager::SnapshotChange change) {

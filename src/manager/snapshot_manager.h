@@ -27,14 +27,16 @@ class SnapshotManager {
                                                             rpc::CallContext& call);
   Task<Result<proto::SnapshotCommandReply>> handle_deletion(const proto::DeleteSnapshotRequest& request,
                                                             rpc::CallContext& call);
+  Task<Result<proto::GetSnapshotEpochReply>> handle_epoch_query(const proto::GetSnapshotEpochRequest& request,
+                                                                rpc::CallContext& call);
 
-  Task<Status> create_snapshot(const proto::CreateSnapshotRequest& request);
+  Task<Status> create_snapshot(Incarnation sender, const proto::CreateSnapshotRequest& request);
   // Precedes an attempt, so that no gate closes unless every member answers, and little remains to be flushed
   // behind it.
   Task<Result<Participants>> flush_members(TimePoint deadline);
   // Fails with EAGAIN if another attempt may succeed. It may leave a snapshot in the state kCreating.
-  Task<Status> run_attempt(const proto::CreateSnapshotRequest& request, const Participants& participants,
-                           Duration gate_timeout);
+  Task<Status> run_attempt(Incarnation sender, const proto::CreateSnapshotRequest& request,
+                           const Participants& participants, Duration gate_timeout);
   // The rounds from the closure of the gates up to their opening.
   Task<Result<cluster::SnapshotId>> add_snapshot(const proto::CreateSnapshotRequest& request,
                                                  const Members& members, proto::SnapshotRoundRequest round);
@@ -46,8 +48,11 @@ class SnapshotManager {
   // Returns once every member has this member's view, or is fenced.
   Task<> synchronize_views();
 
-  Task<> mark_as_deleting(std::function<bool(const cluster::Snapshot&)> predicate);
+  Task<> discard_unfinished_snapshots();
   Task<> run_deletions();
+  // Calls commit_change unless admit_leader_command fails.
+  Task<Status> commit_command(Incarnation sender, uint64_t lease_id,
+                              cluster::ClusterManager::SnapshotChange change);
   // Returns once this member's view has the change.
   Task<> commit_change(cluster::ClusterManager::SnapshotChange change);
   const cluster::ClusterView& get_view() const { return context_.membership.get_view(); }
@@ -57,6 +62,8 @@ class SnapshotManager {
   cluster::ClusterManager& manager_;
   // Held during a creation.
   Mutex creation_mutex_;
+  // Held from the admission of a command until its commit.
+  Mutex command_mutex_;
   GaugeRegistration gauges_;
   TaskGroup tasks_;
   rpc::RpcService service_;

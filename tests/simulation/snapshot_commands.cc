@@ -52,10 +52,11 @@ Task<Status> add_tree_state(fs::FileSystem& file_system, fs::Attributes attribut
 
 }  // namespace
 
-Task<Status> create_snapshot(fs::FileSystem& file_system, InodeId directory, std::string name) {
+Task<Status> create_snapshot(fs::FileSystem& file_system, InodeId directory, std::string name,
+                             uint64_t request_index) {
   proto::CreateSnapshotRequest request;
   request.set_directory(directory);
-  request.set_request_id(hash_text(name));
+  request.set_request_id(hash_text(name) + request_index);
   request.set_name(std::move(name));
   return file_system.get_snapshot_admin().create_snapshot(std::move(request));
 }

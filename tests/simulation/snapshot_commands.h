@@ -7,8 +7,9 @@
 // The equivalents of `gyrefs snapshot`, and a reader of whole trees.
 namespace gyrefs {
 
-// Calls with an equal `name` count as repetitions of one request.
-Task<Status> create_snapshot(fs::FileSystem& file_system, InodeId directory, std::string name);
+// Calls with an equal `name` and `request_index` count as repetitions of one request.
+Task<Status> create_snapshot(fs::FileSystem& file_system, InodeId directory, std::string name,
+                             uint64_t request_index = 0);
 // Does not wait for the purge. Succeeds if there is no such snapshot.
 Task<Status> delete_snapshot(fs::FileSystem& file_system, std::string name);
 // Returns the inode at `path`, which is relative to `directory`.

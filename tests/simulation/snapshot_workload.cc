@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/range_set.h"
+#include "fs/snapshot/snapshot_admin.h"
 #include "simulation/quota_commands.h"
 #include "simulation/tree_change.h"
 #include "simulation/workload.h"
@@ -114,10 +115,12 @@ class SnapshotWorkload final : public Workload {
   struct Snapshot {
     std::string name;
     bool is_of_project = false;
-    // A creation that has failed may still finish.
+    // A creation that has failed may have taken effect.
     Range creation;
     bool is_deletion_started = false;
     bool is_deleted = false;
+    // The list has lacked it after the failure of its creation.
+    bool is_abandoned = false;
     std::map<size_t, TreeState> observations;
   };
 
@@ -176,6 +179,17 @@ class SnapshotWorkload final : public Workload {
     if (status.ok() && !snapshot.is_of_project) ++client.root_snapshots->succeeded_count;
     if (!status.ok() && !has_error(status, EIO) && !has_error(status, EBUSY))
       client.report_violation("cannot create a snapshot: " + status.ToString());
+    if (!status.ok()) co_await resolve_failed_creation(client, snapshot);
+  }
+
+  static Task<> resolve_failed_creation(Client& client, Snapshot& snapshot) {
+    const auto list = co_await client.call(
+        [](fs::FileSystem& file_system) { return file_system.get_snapshot_admin().fetch_snapshots(); });
+    const auto is_result = [&](const cluster::Snapshot& entry) {
+      return entry.is_ready() && entry.name == snapshot.name;
+    };
+    snapshot.is_abandoned =
+        list.ok() && !snapshot.is_deletion_started && std::ranges::none_of(*list, is_result);
   }
 
   Task<> remove_snapshot(Client& client, Snapshot& snapshot) {
@@ -199,6 +213,7 @@ class SnapshotWorkload final : public Workload {
         co_return;
       if (!state.ok())
         co_return client.report_violation(fmt::format("cannot read {}: {}", path, state.status().ToString()));
+      if (snapshot.is_abandoned) client.report_violation(path + " exists after its creation has failed");
       const TreeState& first_state = snapshot.observations.try_emplace(index, *state).first->second;
       if (*state != first_state)
         client.report_violation(fmt::format("{} has changed from {} to {}", path, first_state, *state));

@@ -1,6 +1,7 @@
 #include "fs/quota/quota_admin.h"
 
 #include "fs/file_system.h"
+#include "fs/leader_command.h"
 #include "fs/quota/project_scanner.h"
 #include "fs/quota/quota_client.h"
 #include "fs/snapshot/snapshot_ids.h"
@@ -32,7 +33,7 @@ Task<Status> QuotaAdmin::set_quota(proto::SetQuotaRequest request) {
     CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(account.id, false));
     if (record.project() != account.id) co_return make_error(EINVAL, "the directory is not a project");
   }
-  co_return (co_await call_leader_service<proto::SetQuotaReply>(context_, std::move(request))).status();
+  co_return co_await send_leader_command<proto::SetQuotaReply>(context_, std::move(request));
 }
 
 Task<Result<QuotaReport>> QuotaAdmin::report_accounts(InodeId inode, std::vector<Account> accounts) {
@@ -155,7 +156,7 @@ Task<Status> QuotaAdmin::remove_project(InodeId directory, uint64_t& visited_cou
       limits->set_hard(0);
       limits->set_soft(0);
     }
-    CO_RETURN_IF_ERROR(co_await call_leader_service<proto::SetQuotaReply>(context_, std::move(request)));
+    CO_RETURN_IF_ERROR(co_await send_leader_command<proto::SetQuotaReply>(context_, std::move(request)));
   }
   ProjectScanner scanner(context_, metadata_, owner_, directory, visited_count);
   co_return co_await scanner.remove_project();

@@ -18,11 +18,16 @@ class SnapshotAdmin {
   Task<Status> create_snapshot(proto::CreateSnapshotRequest request);
   // Returns once no node shows the snapshot, if it exists. It stays listed until its versions are purged.
   Task<Status> delete_snapshot(proto::DeleteSnapshotRequest request);
+  // The result has the effect of each command that has failed before this call, unless it never has one.
+  Task<Result<std::vector<cluster::Snapshot>>> fetch_snapshots();
+  // Returns the snapshots in the view of this node.
   std::vector<cluster::Snapshot> list_snapshots() const {
     return context_.membership.get_view().snapshots.entries;
   }
 
  private:
+  Task<Status> check_creation(const proto::CreateSnapshotRequest& request);
+
   NodeContext context_;
   MetadataReader& metadata_;
 };

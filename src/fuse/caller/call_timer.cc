@@ -167,7 +167,8 @@ TimePoint CallTimer::begin_request(const Request& request, CallState& call, Time
     call.stall_end = TimePoint::min();
     call.ambiguous_calls.clear();
   }
-  const bool may_have_waited_for_lock = continues_call || !is_permission_check(request);
+  const bool may_have_waited_for_lock =
+      continues_call || !(is_permission_check(request) || request.has_opcode(FUSE_GETXATTR));
   const TimePoint lock_wait_start =
       may_have_waited_for_lock ? find_lock_holder_start(request, call, now) : now;
   const TimePoint begin = std::max(call.reply_time, std::min(lock_wait_start, find_pause_start(now)));
@@ -308,11 +309,11 @@ TimePoint CallTimer::find_lock_holder_start(const Request& request, const CallSt
   return follows_write ? std::min(start_time, write->second.call_start) : start_time;
 }
 
-// FLUSH holds no kernel lock while it waits.
+// FLUSH and GETXATTR hold no kernel lock while they wait.
 bool CallTimer::has_recent_timeout(const Request& request, TimePoint now) const {
   const auto entry = timeout_times_.find(get_kernel_lock(request));
   return entry != timeout_times_.end() && now <= entry->second + kStallDuration &&
-         request.header.opcode != FUSE_FLUSH;
+         !request.has_opcode(FUSE_FLUSH, FUSE_GETXATTR);
 }
 
 }  // namespace gyrefs::fuse

@@ -139,6 +139,8 @@ Task<Status> execute_quota_command(const HandlerContext& context, const Request&
     co_return make_error(EINVAL);
   if (storage::parse_account(command.set_quota().account()).kind == fs::AccountKind::kProject)
     command.mutable_set_quota()->mutable_account()->set_id(request.inode);
+  if (command.has_set_quota())
+    command.mutable_set_quota()->set_request_id(context.runtime.get_random_number());
   const auto execute = [command, inode = request.inode](fs::FileSystem& file_system) -> Task<Status> {
     fs::QuotaAdmin& admin = file_system.get_quota_admin();
     if (command.has_start_scan()) co_return admin.start_scan(inode, command.start_scan());

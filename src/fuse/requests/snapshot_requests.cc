@@ -26,9 +26,8 @@ Task<Result<std::string>> answer_snapshot_query(const HandlerContext& context, c
   // The names in other projects are not for every user.
   const bool lists_all =
       request.inode == kRootInode && (co_await verify_administrator(context, request)).ok();
-  const auto list_snapshots =
-      [](fs::FileSystem& file_system) -> Task<Result<std::vector<cluster::Snapshot>>> {
-    co_return file_system.get_snapshot_admin().list_snapshots();
+  const auto list_snapshots = [](fs::FileSystem& file_system) {
+    return file_system.get_snapshot_admin().fetch_snapshots();
   };
   CO_ASSIGN_OR_RETURN(const auto snapshots, co_await context.run(request, list_snapshots));
   nlohmann::json list = nlohmann::json::array();

@@ -10,6 +10,8 @@ namespace {
 constexpr char kLimitsPrefix = 'L';
 constexpr char kUsagePrefix = 'U';
 constexpr size_t kAccountKeySize = 2 + sizeof(uint64_t);
+// The length of CatalogContents::recent_request_ids.
+constexpr size_t kMaxRecentRequestCount = 256;
 
 std::string make_account_key(char prefix, Account account) {
   return std::string{prefix, static_cast<char>(account.kind)} + encode_key_number(account.id);
@@ -59,6 +61,8 @@ CatalogContents CatalogContents::parse(const std::string& header,
   proto::CatalogHeader message;
   if (message.ParseFromString(header)) {
     contents.retired_members.insert(message.retired_members().begin(), message.retired_members().end());
+    contents.recent_request_ids.assign(message.recent_request_ids().begin(),
+                                       message.recent_request_ids().end());
   } else {
     contents.malformed_keys.emplace_back();
   }
@@ -129,9 +133,12 @@ Task<> Catalog::wait_for_retirement(Incarnation member) {
   co_await mutex_.acquire();
 }
 
-Task<> Catalog::store_limits(LimitTable changes) {
+Task<> Catalog::store_limits(LimitTable changes, uint64_t request_id) {
   const Mutex::Permit permit = co_await mutex_.acquire();
   CatalogContents contents = contents_;
+  std::vector<uint64_t>& request_ids = contents.recent_request_ids;
+  if (request_id != 0) request_ids.push_back(request_id);
+  if (request_ids.size() > kMaxRecentRequestCount) request_ids.erase(request_ids.begin());
   for (auto& [account, limits] : changes) {
     contents.limits.erase(account);
     if (has_any_limit(limits)) contents.limits[account] = std::move(limits);
@@ -148,6 +155,8 @@ Task<> Catalog::commit(CatalogContents contents, bool rewrites_all) {
   proto::CatalogHeader header;
   if (GYREFS_GUARD(usage_retirement_mark))
     header.mutable_retired_members()->Add(contents.retired_members.begin(), contents.retired_members.end());
+  header.mutable_recent_request_ids()->Add(contents.recent_request_ids.begin(),
+                                           contents.recent_request_ids.end());
   const std::map<std::string, std::string> entries = serialize_entries(contents);
   const std::map<std::string, std::string> old_entries = serialize_entries(contents_);
   co_await objects_.wait_for_space();

@@ -23,6 +23,8 @@ struct CatalogContents {
   // Those of them whose logs may still exist.
   std::set<Incarnation> retired_members;
   LimitTable limits;
+  // As in proto::CatalogHeader.
+  std::vector<uint64_t> recent_request_ids;
   // The empty key stands for the header.
   std::vector<std::string> malformed_keys;
 };
@@ -47,7 +49,7 @@ class Catalog {
   // Atomically adds the totals of members that are not retired yet, and marks them as retired.
   Task<> retire_members(std::map<Incarnation, std::optional<UsageTable>> totals);
   // Replaces the limits of the accounts of `changes`. Those without any limit are erased.
-  Task<> store_limits(LimitTable changes);
+  Task<> store_limits(LimitTable changes, uint64_t request_id = 0);
   // Replaces the blocks that have been damaged since open.
   Task<> rewrite();
 

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "fs/leader_command.h"
+
 namespace gyrefs::manager {
 namespace {
 
@@ -108,7 +110,8 @@ Task<Status> QuotaManager::run_poll(std::monostate, const Batcher<PollRequest>::
   proto::PollCreditRequest poll;
   std::set<Account> recalled_accounts;
   for (const auto& request : batch) {
-    if (request->limit_change) co_await change_limits(*request->limit_change);
+    if (request->limit_change)
+      request->change_status = co_await change_limits(request->sender, *request->limit_change);
     if (request->recalls_all_accounts || !is_ledger_complete_) poll.set_recalls_all_accounts(true);
     recalled_accounts.insert(request->recalled_accounts.begin(), request->recalled_accounts.end());
   }
@@ -136,8 +139,12 @@ Task<Status> QuotaManager::run_poll(std::monostate, const Batcher<PollRequest>::
   co_return Status();
 }
 
-Task<> QuotaManager::change_limits(const proto::SetQuotaRequest& request) {
+Task<Status> QuotaManager::change_limits(Incarnation sender, const proto::SetQuotaRequest& request) {
+  if (std::ranges::count(catalog_.get_contents().recent_request_ids, request.request_id()) > 0 &&
+      GYREFS_GUARD(limit_request_id))
+    co_return Status();
   co_await enable_quotas();
+  CO_RETURN_IF_ERROR(co_await fs::admit_leader_command(context_, sender, request.lease_id()));
   const Account account = storage::parse_account(request.account());
   proto::QuotaLimits limits = limits_.contains(account) ? limits_.at(account) : proto::QuotaLimits();
   limits.MergeFrom(request.limits());
@@ -148,7 +155,8 @@ Task<> QuotaManager::change_limits(const proto::SetQuotaRequest& request) {
     limits.mutable_inodes()->clear_grace_end_time();
   is_ledger_complete_ = false;
   const LimitTable changes{{account, std::move(limits)}};
-  co_await catalog_.store_limits(changes);
+  co_await catalog_.store_limits(changes, request.request_id());
+  co_return Status();
 }
 
 Result<proto::CreditReply> QuotaManager::grant_credit(const proto::CreditRequest& request) {
@@ -187,10 +195,13 @@ Task<Result<proto::CreditReply>> QuotaManager::handle_credit_request(const proto
 }
 
 Task<Result<proto::SetQuotaReply>> QuotaManager::handle_set_quota(const proto::SetQuotaRequest& request,
-                                                                  rpc::CallContext&) {
+                                                                  rpc::CallContext& call) {
   CO_RETURN_IF_ERROR(check_limit_change(request));
-  PollRequest poll{.limit_change = request};
-  co_await submit_request(std::move(poll));
+  const auto poll = std::make_shared<PollRequest>();
+  poll->limit_change = request;
+  poll->sender = call.caller;
+  CO_RETURN_IF_ERROR(co_await polls_.submit({}, poll));
+  CO_RETURN_IF_ERROR(poll->change_status);
   co_return proto::SetQuotaReply();
 }
 

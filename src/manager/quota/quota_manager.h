@@ -26,6 +26,8 @@ class QuotaManager {
     bool recalls_all_accounts = false;
     // Applied before the poll.
     std::optional<proto::SetQuotaRequest> limit_change;
+    Incarnation sender = kNoIncarnation;
+    Status change_status;
     // Decided after the poll.
     std::optional<proto::CreditRequest> credit_request;
     Result<proto::CreditReply> credit_reply = make_error(ClusterError::kConflict);
@@ -37,7 +39,7 @@ class QuotaManager {
   Task<> run_periodic_polls();
   Task<> submit_request(PollRequest request);
   Task<Status> run_poll(std::monostate, const Batcher<PollRequest>::Batch& batch);
-  Task<> change_limits(const proto::SetQuotaRequest& request);
+  Task<Status> change_limits(Incarnation sender, const proto::SetQuotaRequest& request);
   Result<proto::CreditReply> grant_credit(const proto::CreditRequest& request);
   void collect_gauges(GaugeList& gauges) const;
 

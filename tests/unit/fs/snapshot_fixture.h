@@ -8,7 +8,10 @@ namespace gyrefs::fs {
 class SnapshotFixture : public FileSystemFixture {
  protected:
   static auto start_creation(TestNode& node, std::string name, InodeId directory = kRootInode) {
-    return node.start([=](FileSystem& fs) { return create_snapshot(fs, directory, name); });
+    // The reuse of a deleted snapshot's name is a new request.
+    const size_t request_index =
+        node.get_instance().get_context().membership.get_view().snapshots.deleted_request_ids.size();
+    return node.start([=](FileSystem& fs) { return create_snapshot(fs, directory, name, request_index); });
   }
   Status wait_for_status(const std::shared_ptr<std::optional<Status>>& result) {
     wait_until([&] { return result->has_value(); });

@@ -1,6 +1,7 @@
 // The contents, scope and space of snapshots. snapshot_barrier_test.cc has their creation under faults.
 #include <sys/stat.h>
 
+#include "fs/leader_command.h"
 #include "manager/snapshot_manager.h"
 #include "simulation/quota_commands.h"
 #include "simulation/tree_change.h"
@@ -227,8 +228,9 @@ TEST_F(SnapshotTest, LeaderRefusesADirectoryThatIsNoProjectAtTheInstant) {
   proto::CreateSnapshotRequest request;
   request.set_name("first");
   request.set_directory(create_inode(writer_, kRootInode, "directory", S_IFDIR));
-  EXPECT_ERROR(ENOTDIR, writer_.get_process().run(call_leader_service<proto::SnapshotCommandReply>(
-                            writer_.get_instance().get_context(), request)));
+  EXPECT_ERROR(ENOTDIR, writer_.run([&](FileSystem&) {
+    return send_leader_command<proto::SnapshotCommandReply>(writer_.get_instance().get_context(), request);
+  }));
 }
 
 TEST_F(SnapshotTest, NumberOfSnapshotsIsLimited) {

@@ -121,6 +121,11 @@ TEST_F(CallTimerTest, QueuedWriteCountsTheWaitOfTheLockHolderForAPage) {
   EXPECT_EQ(get_elapsed_time(), kTimeout);
 }
 
+TEST_F(CallTimerTest, QueryAfterTimeoutOfCommandHasItsWholeTimeout) {
+  ASSERT_FALSE(serve_request(1, {FUSE_SETXATTR, kDirectory, kEndlessStall}));
+  EXPECT_TRUE(serve_request(2, {FUSE_GETXATTR, kDirectory, kTimeout - 1s}));
+}
+
 TEST_F(CallTimerTest, LongPathWithoutAStallHasOneTimeout) {
   EXPECT_FALSE(serve_call(1, make_walk(1, 99, 900ms)));
   EXPECT_LT(get_elapsed_time(), kCallLimit);
