@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <utility>
 #include <vector>
 
 #include "base/types.h"
+#include "fs/types.h"
 #include "runtime/task.h"
 
 namespace gyrefs::fs {
@@ -38,6 +40,9 @@ struct ChangeOutcome : TaskContext {
     moved_directories = std::move(directories);
   }
 
+  // Returns true if the change of a directory or of attributes, which has returned, has taken effect.
+  bool is_committed() const { return state == State::kInMetadataLog || state == State::kApplied; }
+
   State state = State::kWithoutEffect;
   Incarnation incarnation = kNoIncarnation;
   InodeId inode = 0;
@@ -45,6 +50,8 @@ struct ChangeOutcome : TaskContext {
   // As in proto::SenderState.
   uint64_t result = 0;
   std::vector<InodeId> moved_directories;
+  // Of `inode`, directly after a change in the metadata log.
+  std::unique_ptr<Attributes> attributes;
   // The call has begun in an earlier incarnation, or during a lapse.
   bool follows_lapse = false;
   // An earlier incarnation has applied the change, and this run of the operation has not reached it yet.

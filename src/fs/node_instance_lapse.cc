@@ -6,7 +6,9 @@
 namespace gyrefs::fs {
 
 SessionState NodeInstance::get_session_state() const {
-  SessionState state{.handles = files_.list_handles(), .locks = locks_.list_held_locks()};
+  SessionState state{.handles = files_.list_handles(),
+                     .retentions = retainer_.list_retentions(),
+                     .locks = locks_.list_held_locks()};
   for (const InodeReference& inode : inodes_.get_all()) {
     // fsync would otherwise succeed for the bytes that the replay marks as lost.
     const BufferedWrites& buffered = inode->dirty.buffered;
@@ -24,6 +26,11 @@ SessionState NodeInstance::get_session_state() const {
 
 Task<bool> NodeInstance::inherit_session_state(SessionState state) {
   co_await locks_.inherit_locks(std::move(state.locks));
+  std::vector<Task<>> retentions;
+  for (InodeRetainer::Retention& retention : state.retentions) {
+    if (GYREFS_GUARD(inherited_retention)) retentions.push_back(retainer_.retain_inode(std::move(retention)));
+  }
+  co_await run_all(context_.runtime, std::move(retentions));
   if (!GYREFS_GUARD(inherited_claim)) state.claims.clear();
   std::vector<Task<bool>> renewals;
   for (const SessionState::Claim& claim : state.claims) {

@@ -16,6 +16,7 @@ add_test(NAME simulation_is_deterministic COMMAND simulate --seed 1000 --seeds 2
 add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 add_test(NAME simulation_of_700_nodes_with_full_metadata COMMAND simulate --fill-nodes 700)
 add_test(NAME simulation_with_acls COMMAND simulate --seed 11000 --seeds 30 --acls --delays)
+add_test(NAME simulation_with_a_spool COMMAND simulate --seed 12000 --seeds 100 --spool --lapses)
 add_test(NAME simulation_with_quotas COMMAND simulate --seed 9500 --seeds 60 --quotas --delays)
 add_test(NAME simulation_of_100_nodes_with_a_quota COMMAND simulate --quota-nodes 100)
 add_test(NAME simulation_with_snapshots COMMAND simulate --seed 11000 --seeds 60 --snapshots --delays)

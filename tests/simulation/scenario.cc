@@ -34,6 +34,7 @@ class Scenario {
       workloads_.push_back(make_temporary_file_workload(fills_disks_));
     if (simulator_.get_random_bool(0.3)) workloads_.push_back(make_lock_workload("locked", 6, 1ms));
     if (options_.has_acls) workloads_.push_back(make_acl_workload());
+    if (options_.has_spool) workloads_.push_back(make_spool_workload());
     if (options_.has_quotas) workloads_.push_back(make_quota_workload());
     for (int count = 0; options_.has_buffered_files && count < 2; ++count)
       workloads_.push_back(

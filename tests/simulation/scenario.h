@@ -28,6 +28,7 @@ struct ScenarioOptions {
   // Selects clusters with several stripe classes, and adds writes that are large enough for each.
   bool has_wide_stripes = false;
   bool has_acls = false;
+  bool has_spool = false;
   bool has_quotas = false;
   // Adds a workload for buffered files. Without faults, the files of all workloads are buffered.
   bool has_buffered_files = false;

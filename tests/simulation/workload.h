@@ -18,7 +18,7 @@ struct Watcher {
   cluster::Membership* membership = nullptr;
 };
 
-// Counts the calls that create a snapshot of the whole file system. One that has failed may still take
+// Counts the calls that create a snapshot of the whole file system. One that has failed may have taken
 // effect.
 struct SnapshotCreations {
   uint64_t started_count = 0;
@@ -138,6 +138,8 @@ std::unique_ptr<Workload> make_namespace_workload();
 // Private files that are written, unlinked while open, and verified. With `fills_disks`, they grow until
 // ENOSPC.
 std::unique_ptr<Workload> make_temporary_file_workload(bool fills_disks);
+// Creations and attribute changes of files that other nodes remove at once.
+std::unique_ptr<Workload> make_spool_workload();
 // Small writes with gaps and large extended attributes, which fill a small metadata area.
 std::unique_ptr<Workload> make_metadata_workload(std::string name);
 // Runs of writes and appends to buffered files, with reads and fsync calls. With `has_quota`, they reach a

@@ -28,7 +28,8 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
       last_record,
       {.mode = properties.mode & ~properties.umask, .user_id = caller.user_id, .group_id = caller.group_id});
   last_record.set_device(properties.device);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await send_change(directory, name, request, std::move(caller)));
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await send_change(directory, name, request, std::move(caller), properties.released));
   inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);
   if (S_ISDIR(properties.mode)) watches_.start_token_prefetch(reply.created_inode());
   if (reply.has_created_record()) {
@@ -82,7 +83,8 @@ Task<Status> DirectoryClient::rename(InodeId source_directory, std::string sourc
 
 Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId directory, std::string name,
                                                                        proto::DirectoryChangeRequest request,
-                                                                       Credentials caller) {
+                                                                       Credentials caller,
+                                                                       std::shared_ptr<Event> released) {
   if (!request.create().is_unnamed()) CO_RETURN_IF_ERROR(check_entry_name(name));
   if (is_snapshot_inode(directory) || is_snapshot_inode(request.rename().target_directory()))
     co_return make_error(EROFS);
@@ -104,8 +106,12 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
   // The directory stores the result for a retry, so it must outlast its removal by another node.
   const token::TokenPin open_pin =
       co_await context_.tokens.acquire(inode->get_key(token::TokenKind::kOpen), token::TokenMode::kRead);
+  if (released != nullptr)
+    co_await retainer_.prepare_creation(directory, *request.mutable_create(), released);
   CO_RETURN_IF_ERROR(co_await context_.check_deadline());
   RequestLeases::Request leased_request(context_.request_leases, co_await GetCallDeadline());
+  const std::shared_ptr<void> registration =
+      released == nullptr ? nullptr : retainer_.register_creation(leased_request.get_id(), released);
   request.set_name(std::move(name));
   *request.mutable_caller() = serialize_credentials(caller);
   request.set_sequence(++last_sequence_);
@@ -122,6 +128,7 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
     outcome->end_request(reply.error_code() == 0, reply.created_inode(),
                          {reply.moved_directories().begin(), reply.moved_directories().end()});
   }
+  retainer_.record_offer(directory, reply.offered_inode());
   if (reply.error_code() != 0) co_return make_error(reply.error_code());
   co_return reply;
 }

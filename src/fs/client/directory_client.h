@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/client/directory_watches.h"
+#include "fs/client/inode_retainer.h"
 #include "fs/client/metadata_reader.h"
 
 namespace gyrefs::fs {
@@ -13,8 +14,8 @@ Status check_entry_name(const std::string& name);
 class DirectoryClient {
  public:
   DirectoryClient(const NodeContext& context, InodeCache& inodes, MetadataReader& metadata,
-                  DirectoryWatches& watches)
-      : context_(context), inodes_(inodes), metadata_(metadata), watches_(watches) {}
+                  DirectoryWatches& watches, InodeRetainer& retainer)
+      : context_(context), inodes_(inodes), metadata_(metadata), watches_(watches), retainer_(retainer) {}
 
   Task<Result<Attributes>> create(InodeId directory, std::string name, NewInode properties,
                                   Credentials caller);
@@ -25,14 +26,17 @@ class DirectoryClient {
 
  private:
   Task<Result<Attributes>> get_result_attributes(InodeId inode, proto::Inode last_record);
+  // `released` is NewInode::released.
   Task<Result<proto::DirectoryChangeReply>> send_change(InodeId directory, std::string name,
                                                         proto::DirectoryChangeRequest request,
-                                                        Credentials caller);
+                                                        Credentials caller,
+                                                        std::shared_ptr<Event> released = nullptr);
 
   NodeContext context_;
   InodeCache& inodes_;
   MetadataReader& metadata_;
   DirectoryWatches& watches_;
+  InodeRetainer& retainer_;
   uint64_t last_sequence_ = 0;
 };
 

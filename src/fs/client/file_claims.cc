@@ -80,6 +80,12 @@ Task<Result<FileClaim>> claim_file(NodeContext context, InodeReference inode, Fi
   co_return claim;
 }
 
+Task<> prefetch_write_claim(NodeContext context, InodeReference inode) {
+  Task<Result<FileClaim>> request = claim_file(context, std::move(inode), FileUse::kWrite);
+  request.set_call_deadline(TimePoint::max());
+  (co_await request).IgnoreError();
+}
+
 FileClaimService::FileClaimService(const NodeContext& context, rpc::RpcServer& server, InodeCache& inodes)
     : context_(context), inodes_(inodes), service_(context, server) {
   service_.add_method(this, &FileClaimService::answer_recall);

@@ -8,6 +8,8 @@ namespace gyrefs::fs {
 // As in FileSystem.
 Task<Result<FileClaim>> claim_file(NodeContext context, InodeReference inode, FileUse use);
 Task<Result<bool>> may_have_writer(NodeContext context, InodeId inode);
+// Lets the next claim for writing, and the next open, succeed without a message.
+Task<> prefetch_write_claim(NodeContext context, InodeReference inode);
 
 // Tells a claimant whether this node has a conflicting claim.
 class FileClaimService {

@@ -36,7 +36,8 @@ class DirectoryEditor {
   Task<Status> add_rename(Attempt& attempt, const proto::DirectoryRecord& entry);
   Task<Result<std::set<InodeId>>> list_ancestors(InodeId directory);
   InodeId allocate_inode_id(bool is_local, bool is_regular_file);
-  Task<> prefetch_write_claim(InodeId id);
+  // Sets Attempt::new_id. For a retained creation, returns once the sender has pinned its open token.
+  Task<Status> select_inode_id(Attempt& attempt);
   Task<> prefetch_token(token::TokenKey key);
 
   NodeContext context_;
@@ -45,6 +46,8 @@ class DirectoryEditor {
   MetadataReader& metadata_;
   ChangeAdmission& admission_;
   uint32_t allocated_count_ = 0;
+  // The values of DirectoryChangeReply::offered_inode that no attempt has used.
+  std::set<InodeId> offered_ids_;
   // By directory and name: set at the end of the first of the creations in progress.
   std::map<std::pair<InodeId, std::string>, std::shared_ptr<Event>> pending_creations_;
   TaskGroup tasks_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/invariant.h"
 #include "fs/credentials.h"
 #include "fs/node.h"
 #include "fuse/caller/call_tracker.h"
@@ -61,10 +62,22 @@ class Authorizer {
     co_return result;
   }
 
-  // Node::call within the deadline of `request`, for a method whose last parameter is the caller's
-  // Credentials.
+  // Like authorize, for an `attempt` that changes the file system. Sets Request::is_committed.
+  template <typename Attempt>
+  std::invoke_result_t<Attempt, fs::Credentials> run_change(const Request& request, AuthorizationScope scope,
+                                                            Attempt attempt) {
+    GYREFS_CHECK_INVARIANT(I8, !request.is_committed);
+    auto result = co_await authorize(request, std::move(scope), std::move(attempt));
+    // These only clear the set-id bits here, which a local disk does not undo after an error either.
+    request.is_committed =
+        result.ok() && !request.has_opcode(FUSE_WRITE, FUSE_FALLOCATE, FUSE_COPY_FILE_RANGE);
+    co_return result;
+  }
+
+  // run_change with Node::call within the deadline of `request`, for a method whose last parameter is the
+  // caller's Credentials.
   auto call_as_caller(const Request& request, AuthorizationScope scope, auto method, auto... arguments) {
-    return authorize(request, std::move(scope), [=, this, &request](const fs::Credentials& caller) {
+    return run_change(request, std::move(scope), [=, this, &request](const fs::Credentials& caller) {
       return node_.call(request.deadline, method, arguments..., caller);
     });
   }

@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -32,9 +33,14 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
   const InodeId directory = request.inode;
   const bool is_unnamed = request.has_opcode(FUSE_TMPFILE);
   const std::string name = is_unnamed ? "" : request.get_string(sizeof(input));
-  const fs::NewInode properties{
-      .mode = S_IFREG | (input.mode & ALLPERMS), .is_unnamed = is_unnamed, .umask = input.umask};
-  // An iteration is repeated if another node removes the file meanwhile.
+  // A file that this request has created or truncated must exist until it is open.
+  const auto released = std::make_shared<Event>();
+  const absl::Cleanup end_retentions = [&] { released->set(); };
+  const fs::NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS),
+                                .is_unnamed = is_unnamed,
+                                .umask = input.umask,
+                                .released = released};
+  // An iteration that has changed nothing is repeated if another node removes the file meanwhile.
   while (context.runtime.get_time() < request.deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;
     Result<fs::Attributes> attributes =
@@ -53,6 +59,8 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
     if (attributes.ok() && (flags & O_TRUNC) != 0) {
       CO_ASSIGN_OR_RETURN(claim, co_await context.call(request, &fs::FileSystem::claim_file,
                                                        attributes->inode, fs::FileUse::kWrite));
+      CO_RETURN_IF_ERROR(
+          co_await context.call(request, &fs::FileSystem::retain_inode, attributes->inode, released));
       const fs::AttributeChanges truncation{
           .size = 0, .modification_time = fs::AttributeChanges::kCurrentTime, .has_write_access = true};
       attributes = co_await context.call_as_caller(request, {}, &fs::FileSystem::set_attributes,
@@ -76,7 +84,7 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
     }
     if (file.ok()) context.tasks->spawn(release_file(context, file->fh));
     context.entries.forget_node(node->id, 1);
-    if (!has_error(attributes, ESTALE)) co_return attributes.status();
+    if (!has_error(attributes, ESTALE) || request.is_committed) co_return attributes.status();
   }
   co_return make_error(EIO);
 }
