@@ -71,17 +71,9 @@ Result<std::optional<fs::Account>> parse_listing_position(const std::string& suf
   return fs::Account{static_cast<fs::AccountKind>(kind), id};
 }
 
-Task<Result<fs::Credentials>> get_complete_credentials(const HandlerContext& context,
-                                                       const Request& request) {
-  const auto require_privileges = [](fs::Credentials caller) -> Task<Result<fs::Credentials>> {
-    if (!caller.privileges) co_return make_error(ClusterError::kIncompleteCredentials);
-    co_return caller;
-  };
-  co_return co_await context.entries.get_authorizer().authorize(request, {}, require_privileges);
-}
-
 Task<Result<std::string>> report_caller_accounts(const HandlerContext& context, const Request& request) {
-  CO_ASSIGN_OR_RETURN(const fs::Credentials caller, co_await get_complete_credentials(context, request));
+  CO_ASSIGN_OR_RETURN(const fs::Credentials caller,
+                      co_await context.entries.get_authorizer().read_exact_credentials(request));
   std::vector<fs::Account> accounts{{fs::AccountKind::kUser, caller.user_id},
                                     {fs::AccountKind::kGroup, caller.group_id}};
   for (const uint32_t id : caller.privileges.value().supplementary_group_ids) {
@@ -109,7 +101,8 @@ Task<Result<std::string>> report_scan(const HandlerContext& context, const Reque
 }  // namespace
 
 Task<Status> verify_administrator(const HandlerContext& context, const Request& request) {
-  CO_ASSIGN_OR_RETURN(const fs::Credentials caller, co_await get_complete_credentials(context, request));
+  CO_ASSIGN_OR_RETURN(const fs::Credentials caller,
+                      co_await context.entries.get_authorizer().read_exact_credentials(request));
   const fs::Privileges& privileges = caller.privileges.value();
   const bool maps_all_users = std::ranges::any_of(privileges.mapped_user_ids,
                                                   [](Range ids) { return ids.contains({0, UINT32_MAX}); });

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -23,6 +24,8 @@ Task<Result<std::string>> answer_snapshot_query(const HandlerContext& context, c
   cluster::SnapshotId previous_id = 0;
   if (!suffix.empty() && !(suffix.starts_with('.') && absl::SimpleAtoi(suffix.substr(1), &previous_id)))
     co_return make_error(ENODATA);
+  // A listing of kSnapshotDirectoryName needs this permission too.
+  CO_RETURN_IF_ERROR(co_await context.entries.get_authorizer().verify_query(request, X_OK));
   // The names in other projects are not for every user.
   const bool lists_all =
       request.inode == kRootInode && (co_await verify_administrator(context, request)).ok();
