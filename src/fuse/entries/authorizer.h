@@ -20,6 +20,8 @@ class CredentialReader {
   // Reads the sysctl settings, and the user namespace of this process.
   CredentialReader();
 
+  // Reads the settings fs.protected_* again.
+  void read_settings();
   // Returns the credentials of `thread` itself. The kernel may have overridden them for the request.
   Result<fs::Credentials> read_credentials(const CallerThread& thread) const;
   // For a caller that /proc does not describe: no supplementary group, and capabilities only for root.
