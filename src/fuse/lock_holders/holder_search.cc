@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <spdlog/fmt/fmt.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -29,8 +30,14 @@ struct ProcessRecord {
   std::string name;
 };
 
-// The paths of the locked files that a process uses.
+struct ThreadDescriptor {
+  uint32_t thread_id = 0;
+  int descriptor = 0;
+};
+
+// The paths of the locked files that a process uses, and its descriptors of them.
 struct UsedFiles {
+  std::map<FileIdentity, std::vector<ThreadDescriptor>> descriptors;
   std::map<FileIdentity, std::string> open_files;
   std::map<FileIdentity, std::string> mapped_files;
 };
@@ -84,6 +91,7 @@ Result<bool> read_open_files(const CallerThread& thread, const std::set<FileIden
     // The link of an O_PATH descriptor, which cannot have a lock, has no permissions.
     struct stat status{};
     if (lstat(link_path.c_str(), &status) != 0 || (status.st_mode & S_IRWXU) == 0) continue;
+    used.descriptors[*file].push_back({thread.get_id(), descriptor});
     std::error_code error;
     used.open_files.emplace(*file, std::filesystem::read_symlink(link_path, error));
   }
@@ -198,39 +206,133 @@ const std::string* find_locked_path(ProcessIdentity process, const UsedFiles& us
   return lock.is_process_lock == 0 && mapping != used.mapped_files.end() ? &mapping->second : nullptr;
 }
 
+// A process that has the file of a lock.
+struct FileUser {
+  FoundProcess process;
+  uint32_t parent_id = 0;
+  std::vector<ThreadDescriptor> descriptors;
+  // /proc does not show the open file description of a mapping.
+  bool has_mapping = false;
+};
+
+enum class Ownership : uint8_t { kNone, kPossible, kCertain };
+
+// `is_locked(descriptor)` returns whether a descriptor has the open file description of the lock.
+Ownership classify_user(const FileUser& user,
+                        const std::function<Result<bool>(ThreadDescriptor)>& is_locked) {
+  Ownership ownership = user.has_mapping ? Ownership::kPossible : Ownership::kNone;
+  for (const ThreadDescriptor descriptor : user.descriptors) {
+    const Result<bool> result = is_locked(descriptor);
+    if (result.value_or(false)) return Ownership::kCertain;
+    if (!result.ok()) ownership = Ownership::kPossible;
+  }
+  return ownership;
+}
+
+// Returns true if `descriptor` shares its open file description with one of `others`. Fails if one of them is
+// no descriptor of `file` any more.
+Result<bool> shares_description(ThreadDescriptor descriptor, std::vector<ThreadDescriptor> others,
+                                FileIdentity file) {
+  for (const ThreadDescriptor other : others) {
+    const int64_t order = syscall(SYS_kcmp, descriptor.thread_id, other.thread_id, KCMP_FILE,
+                                  descriptor.descriptor, other.descriptor);
+    if (order < 0) return make_error(errno);
+    if (order == 0) return true;
+  }
+  others.push_back(descriptor);
+  for (const auto [thread_id, number] : others) {
+    ASSIGN_OR_RETURN(
+        const FileIdentity current_file,
+        get_file_identity(AT_FDCWD, fmt::format("{}/{}/fd/{}", get_proc_directory(), thread_id, number)));
+    if (current_file != file) return make_error(EBADF);
+  }
+  return false;
+}
+
+// A dead mount does not identify a description, so the descriptors of `locker`, which may be null, stand for
+// that of the lock.
+Ownership classify_user_of_dead_mount(const ProcessTree& tree, const FileUser& user, const FileUser* locker,
+                                      const SearchedLock& lock) {
+  const ProcessIdentity process = user.process.identity;
+  if (locker == &user) return Ownership::kCertain;
+  if (locker == nullptr || locker->has_mapping)
+    return lock.bystanders.contains(process) ? Ownership::kNone : Ownership::kPossible;
+  const Ownership ownership = classify_user(user, [&](ThreadDescriptor descriptor) {
+    return shares_description(descriptor, locker->descriptors, lock.holder.file);
+  });
+  // The locker may have passed the lock to a child, and have opened the file again.
+  const bool may_be_descendant =
+      std::ranges::count(tree.list_subtree(locker->process), process, &FoundProcess::identity) > 0 ||
+      (user.parent_id == kInitProcessId && process.start_time >= locker->process.identity.start_time);
+  return may_be_descendant ? std::max(ownership, Ownership::kPossible) : ownership;
+}
+
+void add_lock_result(const ProcessTree& tree, uint64_t key, const SearchedLock& lock,
+                     const std::vector<FileUser>& users, HolderSearchResult& result) {
+  // This read follows the search, so an equal id shows that no other mount has had the device number.
+  const uint64_t superblock_id = read_superblock_id(lock.holder.file.device);
+  const bool is_mount_known = superblock_id != 0 && lock.holder.superblock_id != 0;
+  if (is_mount_known && superblock_id != lock.holder.superblock_id) return;
+  const auto locker = std::ranges::find_if(
+      users, [&](const FileUser& user) { return is_locker(user.process.identity, lock.holder); });
+  DescriptorCopies copies;
+  const auto has_file_number = [&](ThreadDescriptor descriptor) -> Result<bool> {
+    ASSIGN_OR_RETURN(const uint64_t number,
+                     copies.get_file_number(descriptor.thread_id, descriptor.descriptor, lock.holder.file));
+    return number == lock.file_number;
+  };
+  std::map<Ownership, std::vector<FoundProcess>> processes;
+  for (const FileUser& user : users) {
+    const Ownership ownership =
+        lock.holder.is_process_lock != 0 ? Ownership::kCertain
+        : lock.file_number
+            ? classify_user(user, has_file_number)
+            : classify_user_of_dead_mount(tree, user, locker == users.end() ? nullptr : &*locker, lock);
+    if (ownership == Ownership::kNone) {
+      result.bystanders[key].insert(user.process.identity);
+    } else {
+      processes[ownership].push_back(user.process);
+    }
+  }
+  if (processes.empty()) return;
+  const std::vector<FoundProcess>& holders = processes.rbegin()->second;
+  FoundHolders& found = result.locks[key] = {.first_holder = holders.front(),
+                                             .is_certain = processes.contains(Ownership::kCertain)};
+  for (const FoundProcess& holder : holders) {
+    if (is_locker(holder.identity, lock.holder)) found.first_holder = holder;
+    if (is_mount_known || is_locker(holder.identity, lock.holder))
+      std::ranges::move(tree.list_subtree(holder), std::back_inserter(found.targets));
+  }
+}
+
 Result<HolderSearchResult> search_processes(const CallerThread& observer,
-                                            const std::map<uint64_t, LockHolder>& locks,
+                                            const std::map<uint64_t, SearchedLock>& locks,
                                             const std::vector<FoundProcess>& signalled_processes) {
   ProcessTree tree(observer);
   RETURN_IF_ERROR(tree.read_processes());
   std::set<FileIdentity> files;
-  for (const auto& [key, lock] : locks) files.insert(lock.file);
-  std::multimap<uint64_t, FoundProcess> holders;
+  for (const auto& [key, lock] : locks) files.insert(lock.holder.file);
+  std::map<uint64_t, std::vector<FileUser>> users_by_key;
   for (const auto& [process_id, record] : tree.get_records()) {
     const auto may_have_lock = [process = record.identity](const auto& entry) {
-      return entry.second.is_process_lock == 0 || is_locker(process, entry.second);
+      return entry.second.holder.is_process_lock == 0 || is_locker(process, entry.second.holder);
     };
     if (std::ranges::none_of(locks, may_have_lock)) continue;
-    const Result<UsedFiles> used = read_used_files(observer, record.identity, files);
+    Result<UsedFiles> used = read_used_files(observer, record.identity, files);
     RETURN_IF_ERROR(ignore_hidden_process(used.status()));
     if (!used.ok() || (used->open_files.empty() && used->mapped_files.empty())) continue;
     for (const auto& [key, lock] : locks) {
-      if (const std::string* const path = find_locked_path(record.identity, *used, lock))
-        holders.emplace(key, FoundProcess{record.identity, record.name, *path});
+      const FileIdentity file = lock.holder.file;
+      if (const std::string* const path = find_locked_path(record.identity, *used, lock.holder)) {
+        users_by_key[key].push_back({{record.identity, record.name, *path},
+                                     record.parent_id,
+                                     used->descriptors[file],
+                                     used->mapped_files.contains(file)});
+      }
     }
   }
   HolderSearchResult result;
-  for (const auto& [key, holder] : holders) {
-    const LockHolder& lock = locks.at(key);
-    // This read follows the search, so an equal id shows that no other mount has had the device number.
-    const uint64_t superblock_id = read_superblock_id(lock.file.device);
-    const bool is_mount_known = superblock_id != 0 && lock.superblock_id != 0;
-    if (is_mount_known && superblock_id != lock.superblock_id) continue;
-    FoundHolders& found = result.locks.try_emplace(key, FoundHolders{.first_holder = holder}).first->second;
-    if (is_locker(holder.identity, lock)) found.first_holder = holder;
-    if (is_mount_known || is_locker(holder.identity, lock))
-      std::ranges::move(tree.list_subtree(holder), std::back_inserter(found.targets));
-  }
+  for (const auto& [key, users] : users_by_key) add_lock_result(tree, key, locks.at(key), users, result);
   for (const FoundProcess& process : signalled_processes)
     std::ranges::move(tree.list_subtree(process), std::back_inserter(result.survivors));
   return result;
@@ -246,7 +348,7 @@ uint64_t read_superblock_id(uint64_t device) {
 }
 
 Result<HolderSearchResult> find_holders(const CallerThread& observer,
-                                        const std::map<uint64_t, LockHolder>& locks,
+                                        const std::map<uint64_t, SearchedLock>& locks,
                                         const std::vector<FoundProcess>& signalled_processes) {
   ASSIGN_OR_RETURN(HolderSearchResult result, search_processes(observer, locks, signalled_processes));
   if (result.locks.size() == locks.size()) return result;

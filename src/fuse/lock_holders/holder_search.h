@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,16 +27,29 @@ struct FoundProcess {
   std::string file_path;
 };
 
+struct SearchedLock {
+  LockHolder holder;
+  // The number in OpenFileTable through which the lock was requested. Empty for the lock of an earlier
+  // daemon.
+  std::optional<uint64_t> file_number;
+  // HolderSearchResult::bystanders of the earlier searches.
+  std::set<ProcessIdentity> bystanders;
+};
+
 struct FoundHolders {
   // The process that has requested the lock if it still has the file, or else one that may have the lock.
   FoundProcess first_holder;
-  // The processes that certainly have the locked file, and their descendants.
+  // The processes that have the lock, or else those that may have it, and their descendants.
   std::vector<FoundProcess> targets;
+  // False if `targets` only may have the lock.
+  bool is_certain = true;
 };
 
 struct HolderSearchResult {
   // By the key of the lock. Omits the locks that no process has.
   std::map<uint64_t, FoundHolders> locks;
+  // By the key of the lock: the processes that have its file only through other open file descriptions.
+  std::map<uint64_t, std::set<ProcessIdentity>> bystanders;
   // The signalled processes that have not exited, and their descendants.
   std::vector<FoundProcess> survivors;
 };
@@ -45,7 +60,7 @@ uint64_t read_superblock_id(uint64_t device);
 
 // Omits the first process of the PID namespace, the daemon, and the daemon's descendants. Blocks.
 Result<HolderSearchResult> find_holders(const CallerThread& observer,
-                                        const std::map<uint64_t, LockHolder>& locks,
+                                        const std::map<uint64_t, SearchedLock>& locks,
                                         const std::vector<FoundProcess>& signalled_processes);
 
 // Fails with ESRCH if `process` has exited. Blocks.

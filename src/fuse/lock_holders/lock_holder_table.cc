@@ -63,7 +63,7 @@ bool LockHolderTable::adopt_holder(const LockHolder& holder) {
   const Result<size_t> slot_index = file_.add_holder(holder);
   entries_[owner_id] = {.holder = holder,
                         .slot_index = slot_index.ok() ? std::optional(*slot_index) : std::nullopt};
-  if (GYREFS_GUARD(adopted_lock_stop)) monitor_.add_lock(owner_id, holder, /*is_adopted=*/true);
+  if (GYREFS_GUARD(adopted_lock_stop)) monitor_.add_lock(owner_id, holder, /*file_number=*/std::nullopt);
   return slot_index.ok();
 }
 
@@ -121,7 +121,7 @@ Task<> LockHolderTable::reclaim_locks(Entry entry) {
     entry.owner->incarnations = {*incarnation};
   } else {
     environment_.count_event("lost_lock_count");
-    monitor_.add_lock(entry.owner->id, entry.holder, /*is_adopted=*/false);
+    monitor_.add_lock(entry.owner->id, entry.holder, entry.owner->file_number);
   }
   if (unconfirmed_owner_ids_.empty()) reclaims_finished_.notify_all();
 }

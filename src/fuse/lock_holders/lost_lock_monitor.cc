@@ -34,11 +34,11 @@ LostLockMonitor::LostLockMonitor(const Environment& environment, fs::Node& node,
       handle_release_(std::move(handle_release)),
       tasks_(environment.tasks) {}
 
-void LostLockMonitor::add_lock(uint64_t key, const LockHolder& holder, bool is_adopted) {
+void LostLockMonitor::add_lock(uint64_t key, const LockHolder& holder, std::optional<uint64_t> file_number) {
   const Duration timeout = environment_.config.lost_lock_timeout;
   const TimePoint termination_time =
       timeout == 0s ? TimePoint::max() : environment_.runtime.get_time() + timeout;
-  locks_[key] = {.holder = holder, .is_adopted = is_adopted, .termination_time = termination_time};
+  locks_[key] = {{.holder = holder, .file_number = file_number}, termination_time, std::nullopt};
   if (tasks_.is_empty()) tasks_.spawn(monitor_holders());
 }
 
@@ -47,7 +47,7 @@ void LostLockMonitor::remove_lock(uint64_t key) {
 }
 
 Task<> LostLockMonitor::wait_for_search(TimePoint deadline) {
-  if (std::ranges::any_of(locks_, [](const auto& entry) { return !entry.second.is_adopted; })) co_return;
+  if (std::ranges::any_of(locks_, [](const auto& entry) { return !entry.second.is_adopted(); })) co_return;
   deadline = std::min(deadline, environment_.runtime.get_time() + kHolderSearchWaitTimeout);
   const uint64_t search_count = requested_search_count_ = started_search_count_ + 1;
   search_requested_.notify_all();
@@ -76,8 +76,7 @@ Task<> LostLockMonitor::monitor_holders() {
 
 Task<> LostLockMonitor::search_holders() {
   ++started_search_count_;
-  std::map<uint64_t, LockHolder> locks;
-  for (const auto& [key, lock] : locks_) locks[key] = lock.holder;
+  const std::map<uint64_t, SearchedLock> locks(locks_.begin(), locks_.end());
   std::vector<FoundProcess> processes;
   processes.reserve(signalled_processes_.size());
   for (const auto& [identity, signalled] : signalled_processes_) processes.push_back(signalled.process);
@@ -96,7 +95,7 @@ Task<> LostLockMonitor::search_holders() {
   search_finished_.notify_all();
 }
 
-void LostLockMonitor::apply_search_result(const std::map<uint64_t, LockHolder>& searched_locks,
+void LostLockMonitor::apply_search_result(const std::map<uint64_t, SearchedLock>& searched_locks,
                                           const HolderSearchResult& result) {
   const TimePoint now = environment_.runtime.get_time();
   const auto previous_processes = std::exchange(signalled_processes_, {});
@@ -108,16 +107,21 @@ void LostLockMonitor::apply_search_result(const std::map<uint64_t, LockHolder>& 
                                      : SignalledProcess{process, 0, now + kHolderKillDelay});
   };
   if (GYREFS_GUARD(signalled_process_stop)) std::ranges::for_each(result.survivors, add_target);
-  for (const auto& [key, holder] : searched_locks) {
+  for (const auto& [key, searched] : searched_locks) {
     // After a release during the search, the mount may have served a process that has opened the file since.
     const auto entry = locks_.find(key);
-    if (entry == locks_.end() || entry->second.holder.grant_time != holder.grant_time) continue;
+    if (entry == locks_.end() || entry->second.holder.grant_time != searched.holder.grant_time) continue;
     LostLock& lock = entry->second;
+    if (const auto bystanders = result.bystanders.find(key); bystanders != result.bystanders.end())
+      lock.bystanders = bystanders->second;
     if (const auto found = result.locks.find(key); found != result.locks.end()) {
       lock.first_holder = found->second.first_holder;
-      if (GYREFS_GUARD(lost_lock_termination) && now >= lock.termination_time)
+      const bool is_certain = found->second.is_certain;
+      lock.has_certain_holder = is_certain || (lock.has_certain_holder && !previous_processes.empty());
+      if (GYREFS_GUARD(lost_lock_termination) && now >= lock.termination_time &&
+          (is_certain || !lock.has_certain_holder))
         std::ranges::for_each(found->second.targets, add_target);
-    } else if (lock.is_adopted) {
+    } else if (lock.is_adopted()) {
       handle_release_(key);
     }
   }

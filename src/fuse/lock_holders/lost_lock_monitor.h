@@ -17,8 +17,9 @@ class LostLockMonitor {
   LostLockMonitor(const Environment& environment, fs::Node& node, CallTracker& calls,
                   std::function<void(uint64_t)> handle_release);
 
-  // An adopted lock is on the dead mount of an earlier daemon, where only a search shows its release.
-  void add_lock(uint64_t key, const LockHolder& holder, bool is_adopted);
+  // An adopted lock has no `file_number`. It is on the dead mount of an earlier daemon, where only a search
+  // shows its release.
+  void add_lock(uint64_t key, const LockHolder& holder, std::optional<uint64_t> file_number);
   void remove_lock(uint64_t key);
   bool has_lock(uint64_t key) const { return locks_.contains(key); }
   // True while a lost lock or a signalled process exists.
@@ -27,12 +28,14 @@ class LostLockMonitor {
   Task<> wait_for_search(TimePoint deadline);
 
  private:
-  struct LostLock {
-    LockHolder holder;
-    bool is_adopted = false;
+  struct LostLock : SearchedLock {
+    bool is_adopted() const { return !file_number; }
+
     TimePoint termination_time;
     // The result of the last search that has found one.
     std::optional<FoundProcess> first_holder;
+    // A search has found a certain holder, which may not have finished its exit.
+    bool has_certain_holder = false;
   };
 
   struct SignalledProcess {
@@ -44,7 +47,7 @@ class LostLockMonitor {
 
   Task<> monitor_holders();
   Task<> search_holders();
-  void apply_search_result(const std::map<uint64_t, LockHolder>& searched_locks,
+  void apply_search_result(const std::map<uint64_t, SearchedLock>& searched_locks,
                            const HolderSearchResult& result);
   Task<> send_due_signals();
   std::string describe_stop() const;

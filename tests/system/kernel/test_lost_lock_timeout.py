@@ -79,6 +79,20 @@ def test_only_the_holder_and_its_descendants_are_terminated(cluster, fault, fami
                                for line in cluster.read_logs()["node-0"].splitlines()))
 
 
+@pytest.mark.parametrize(("fault", "lock_statement", "reader_statement"), [
+    ("expulsion", LOCK_STATEMENTS["flock"], MAP_STATEMENT), ("expulsion", LOCK_STATEMENTS["ofd"], "pass"),
+    ("expulsion", "subprocess.check_call(['flock', str(lock)], pass_fds=[lock])", "pass"),
+    ("kill", LOCK_STATEMENTS["flock"], "pass")], ids=["mapping", "ofd", "exited_locker", "restart"])
+def test_reader_of_the_locked_file_is_not_terminated(cluster, fault, lock_statement, reader_statement):
+    with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as reader:
+        holder.run_statements(OPEN_STATEMENT, lock_statement)
+        reader.run_statements(OPEN_STATEMENT, reader_statement)
+        drop_locks_of_first_node(cluster, fault)
+        assert holder.process.wait(60) == -signal.SIGTERM
+        # The mount serves again once every signalled process has exited.
+        wait_until(lambda: reader.get_error(MKDIR_STATEMENT) == 0)
+
+
 @pytest.mark.parametrize("fault", ["expulsion", "kill"])
 def test_holder_with_only_a_mapping_is_terminated(cluster, fault):
     with Interpreter(cluster.mounts[0]) as holder:

@@ -33,16 +33,17 @@ FakeProcesses::~FakeProcesses() { fake_processes = nullptr; }
 
 uint64_t read_superblock_id(uint64_t) { return 1; }
 
-Result<HolderSearchResult> find_holders(const CallerThread&, const std::map<uint64_t, LockHolder>& locks,
+Result<HolderSearchResult> find_holders(const CallerThread&, const std::map<uint64_t, SearchedLock>& locks,
                                         const std::vector<FoundProcess>& signalled_processes) {
   HolderSearchResult result{.survivors = find_process_trees([&](uint32_t id) {
                               return std::ranges::any_of(
                                   signalled_processes,
                                   [id](const FoundProcess& process) { return process.identity.id == id; });
                             })};
-  for (const auto& [key, holder] : locks) {
-    const std::vector<FoundProcess> targets = find_process_trees(
-        [file = holder.file](uint32_t id) { return fake_processes->processes.at(id).open_file == file; });
+  for (const auto& [key, lock] : locks) {
+    const std::vector<FoundProcess> targets = find_process_trees([file = lock.holder.file](uint32_t id) {
+      return fake_processes->processes.at(id).open_file == file;
+    });
     if (!targets.empty()) result.locks[key] = {targets.front(), targets};
   }
   if (fake_processes->on_search) fake_processes->on_search();
