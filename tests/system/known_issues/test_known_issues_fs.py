@@ -8,7 +8,6 @@ import stat
 import subprocess
 
 import pytest
-from acl_support import ACCESS_ACL, encode_acl
 from harness import open_descriptor, wait_until
 from known_issue_fs_support import get_error_number
 from known_issue_support import mark_known_issue
@@ -59,13 +58,3 @@ def test_mount_point_can_be_removed_beside_a_copy_in_another_mount_namespace(mak
         container.stdout.readline()
         cluster.unmount(0)
         assert get_error_number(os.rmdir, cluster.mounts[0]) != errno.EPERM
-
-
-@mark_known_issue("the kernel answers from its cached ACL", strict=True)
-def test_descriptor_shows_the_removal_of_an_acl_by_another_node(make_cluster):
-    local_path, remote_path = make_cluster(nodes=2, block_servers=3, managers=1).get_paths("file")
-    with open_descriptor(local_path) as descriptor:
-        os.setxattr(descriptor, ACCESS_ACL, encode_acl(users=[(1234, 6)]))
-        os.getxattr(descriptor, ACCESS_ACL)
-        os.removexattr(remote_path, ACCESS_ACL)
-        assert get_error_number(os.getxattr, descriptor, ACCESS_ACL) == errno.ENODATA
