@@ -1,4 +1,4 @@
-# A blocking lock call that begins during a lapse fails with EIO after 55 s (open)
+# A blocking lock call that begins during a lapse fails with EIO after 55 s
 
 Found by an independent core test, model-labelled, on release 0.5.0 with default settings.
 
@@ -9,8 +9,8 @@ One that began before it got the lock after 73.5 s. The manual says that blockin
 
 `FileReopener::run_request` waits for the reopening of a readable file with the deadline of an ordinary call. Only `LockRequests::acquire_lock`, which follows, lifts that deadline.
 
-## Suggested fix
+## Fix
 
-Give a blocking lock request no deadline in that wait, and let an interrupt end it.
+The [refresh after a lapse](../refresh-after-a-lapse.md) removed that wait: a blocking lock call now waits for the refresh only after its grant.
 
-Test: `test_blocking_lock_call_outlasts_a_slow_resumption` in `tests/system/known_issues/test_known_issues_core.py`, with a short `operation_timeout`.
+Test: `test_blocking_lock_call_outlasts_a_slow_resumption`, with a short `operation_timeout`.

@@ -2,6 +2,8 @@
 
 Found by an independent client test, model-labelled.
 
+An independent core test, model-labelled, found the same: 20 s with 48,000 directories, and none with 160.
+
 ## Symptom
 
 A node had created 30,000 directories. Its daemon was paused for about 6 s, and another node renamed the working directories of eight of its processes.

@@ -1,4 +1,4 @@
-# A lock call succeeds without the size, and the position after the append is wrong (open)
+# A lock call succeeds without the size, and the position after the append is wrong
 
 Found by an independent core test, model-labelled, on release 0.5.0 with default settings.
 
@@ -9,8 +9,11 @@ Two nodes appended to a log through write-only descriptors, under `flock`. When 
 
 `LockRequests::acquire_lock` ignores the timeout of `get_attributes`. `synchronize_size` then compares the kernel's size with the equally old recorded one, and succeeds.
 
-## Suggested fix
+## Fix
 
-Repeat the query for a blocking call. Fail a non-blocking one with EIO, which already withdraws the grant. `NodeInstance::set_lock` ignores the error of `refresh_size_after_grant` in the same way.
+The lock call now fails with that EIO, which withdraws the grant, as it already did if the correction of the kernel's size timed out. Repeating the query would keep the lock from all other nodes meanwhile.
+`NodeInstance::set_lock` ignores the error of `refresh_size_after_grant` too. That concerns files that are open for reading, whose sizes are also announced. No failure was shown there, and it is unchanged.
 
-Test: `test_position_after_a_locked_append_is_exact_after_an_outage` in `tests/system/known_issues/test_known_issues_core.py`, with a short `operation_timeout`.
+**Cost:** a blocking lock call on a write-only file can give EIO, if the metanode is silent for `operation_timeout` after the grant.
+
+Test: `test_position_after_a_locked_append_is_exact_after_an_outage`, with a short `operation_timeout`.
