@@ -20,6 +20,8 @@ class SizeSuspender {
   // Fetches the size in the background. That waits for each change that has taken effect (I14), so the
   // kernel's size is suspended meanwhile.
   void handle_stalled_change(InodeReference inode);
+  // Returns once the kernel has the marker, or a size that covers the stalled changes so far.
+  Task<> wait_for_suspension_or_fetch(InodeReference inode);
   // Stops watching `inode` if this node is slow, or if Config::use_size_marker is set and announcements are
   // frequent. `is_network_slow` is the verdict of the metanode.
   void count_announcement(InodeReference inode, bool is_network_slow);
@@ -27,7 +29,7 @@ class SizeSuspender {
  private:
   Task<> suspend_watch(InodeReference inode, SuspensionCause cause);
   Task<Status> resume_watch(InodeReference inode);
-  Task<> refresh_after_stall(InodeReference inode, bool is_suspended);
+  Task<> refresh_after_stall(InodeReference inode);
 
   NodeContext context_;
   InodeCache& inodes_;

@@ -562,6 +562,18 @@ TEST_F(SizePublicationTest, WatcherSuspendsItsSizeForAStalledExtensionWithoutADe
   wait_until([&] { return !kernel_.is_suspended(inode_); });
 }
 
+TEST_F(SizePublicationTest, WatcherAnswersTheReportOfAStalledChangeOnlyWithASuspendedSize) {
+  watcher_.get_handle(inode_);
+  start_writers();
+  partition_from_disks(first_writer_);
+  const auto write = start_write(first_writer_, 200);
+  simulator_.run_for(100ms);
+  ASSERT_OK(first_writer_.run([&](FileSystem& fs) { return fs.report_stalled_change(inode_); }));
+  EXPECT_TRUE(kernel_.is_suspended(inode_));
+  network_.heal_all();
+  EXPECT_OK(wait_for_result(write));
+}
+
 class SizeSuspensionTest : public SizePublicationTest {
  protected:
   SizeSuspensionTest() { watcher_.get_handle(inode_); }
