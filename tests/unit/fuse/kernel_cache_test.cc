@@ -105,6 +105,14 @@ TEST_F(KernelCacheTest, RaisesSizeOfAClosedFileBeforeAStatReplyOnlyAfterGrowth) 
   EXPECT_EQ(cached_.size, 200);
 }
 
+// A truncation can start before the kernel applies the reply, and stat then returns the cached size.
+TEST_F(KernelCacheTest, LowersSizeOfAClosedFileBeforeAStatReply) {
+  node_->reader_count = 0;
+  cache_.record_size(kFile.inode, 1, 10);
+  ASSERT_OK(simulator_.run(cache_.prepare_stat_reply(node_, TimePoint::max())));
+  EXPECT_EQ(cached_.size, 10);
+}
+
 TEST_F(KernelCacheTest, DropsShortPageAndWaitsForItsReadersBeforeRaisingSize) {
   ASSERT_OK(read_first_page(100));
   announce_size(0, 200);
