@@ -52,10 +52,12 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   Task<bool> is_in_page_fault(fuse_in_header) override { co_return is_in_page_fault_; }
 
   Request make_request(uint32_t opcode) {
-    return {.header = {.opcode = opcode, .unique = ++request_count_, .pid = 5},
-            .node = node_,
-            .inode = kFile.inode,
-            .thread = std::make_shared<ThreadState>()};
+    Request request{.header = {.opcode = opcode, .unique = ++request_count_, .pid = 5},
+                    .node = node_,
+                    .inode = kFile.inode,
+                    .thread = std::make_shared<ThreadState>()};
+    if (opcode == FUSE_WRITE) request.arguments.resize(sizeof(fuse_write_in));
+    return request;
   }
   Status read_first_page(size_t file_size) {
     const auto read = [file_size]() -> Task<Reply> { co_return BufferList{Buffer::allocate(file_size)}; };
@@ -413,10 +415,38 @@ TEST_F(KernelCacheTest, LowersSizeThatWriteRaisesAfterItHasWaitedForPage) {
   reply_applied_.set();
   waits_for_page_ = true;
   announce_size(1, 10);
+  EXPECT_ERROR(EINTR, read_first_page(10));
+  is_in_page_fault_ = true;
   EXPECT_OK(read_first_page(10));
   cached_.size = 80;
   waits_for_page_ = false;
   simulator_.run_for(1s);
+  EXPECT_EQ(cached_.size, 10);
+}
+
+TEST_F(KernelCacheTest, FillsNoShortPageBelowAWriteThatWaitsForAnotherPage) {
+  constexpr uint64_t kWriteEnd = 2 * kSectorSize + 80;
+  announce_size(0, kWriteEnd);
+  Request write = make_request(FUSE_WRITE);
+  const fuse_write_in input{.offset = 2 * kSectorSize, .size = 80};
+  std::memcpy(write.arguments.data(), &input, sizeof(input));
+  ASSERT_OK(simulator_.run(cache_.finish_extension(write, node_, 0, kWriteEnd)));
+  reply_applied_.set();
+  waits_for_page_ = is_in_page_fault_ = true;
+  announce_size(1, 10);
+  const auto read = []() -> Task<Reply> { co_return BufferList{Buffer::allocate(10)}; };
+  EXPECT_ERROR(EINTR, simulator_.run(cache_.read_pages(make_request(FUSE_READ), {0, 4 * kSectorSize}, read)));
+
+  const Request request = make_request(FUSE_READ);
+  std::optional<Reply> reply;
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(internal::store_result(cache_.read_pages(request, {0, kSectorSize}, read), reply));
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(reply.has_value());
+  cached_.size = kWriteEnd;
+  waits_for_page_ = false;
+  simulator_.run_until([&] { return reply.has_value(); }, 1s);
+  EXPECT_OK(reply.value());
   EXPECT_EQ(cached_.size, 10);
 }
 

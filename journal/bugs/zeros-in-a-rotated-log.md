@@ -1,0 +1,29 @@
+# `sendfile` returned zeros that a rotated log had never contained
+
+## Symptom
+
+An independent test of the client, model-labelled, let two nodes append to a log while one truncated it now and then. On the other node, `sendfile` returned a record and then 1 to 7 kB of zeros, about once in 3,400 appends.
+With `allow_read_only_mappings`, `pread` did too.
+
+## Cause
+
+This was the remainder of [an earlier fix](raise-after-page-wait.md). An append takes its offset before the truncation. After its reply, the thread waits for the pages of its range, which a read-ahead has locked.
+The daemon answered that READ with the short file, and assumed that the thread would drop those pages before it raised the size. It drops only its own range. The other pages kept their padding, and the raise made it data.
+The check also ran before two suspensions, during which a correction could take the write out of the size's bounds.
+
+## Fix
+
+The check is the last step before the reply. A read-ahead fails, which the kernel ignores. A single page outside the write's range waits for the raise and its correction.
+One within that range goes only to a page fault, because failing those had [killed readers](raise-after-page-wait.md#fix).
+
+## Cost
+
+`sendfile`, `splice` and cached reads get EINTR more often while a local append races with a truncation.
+
+## Left
+
+By reading: a `splice` can take the page of such a fault just before the writer drops it, and read the size just after the raise. That needs a mapping, a `splice`, a local append and a truncation of one page at once.
+
+## Tests
+
+`KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.
