@@ -118,3 +118,20 @@ def test_write_at_a_position_from_the_size_marker_is_refused(cluster):
         with expect_error(errno.EIO):
             os.pwritev(descriptor, [b"body"], -1, RWF_NOAPPEND)
     assert remote.stat().st_size == 0
+
+
+@pytest.mark.parametrize("distance", [4, -4])
+def test_no_call_stores_a_position_from_the_size_marker(cluster, distance):
+    local, remote = cluster.get_paths("file")
+    position = 2**63 - 2**50 + 12345 + distance
+    with open_descriptor(local) as descriptor:
+        os.write(descriptor, b"data")
+        for error_number, call in [
+                (errno.EIO, lambda: os.pwrite(descriptor, b"body", position)),
+                (errno.EFBIG, lambda: os.ftruncate(descriptor, position)),
+                (errno.EFBIG, lambda: os.truncate(local, position)),
+                (errno.EFBIG, lambda: os.posix_fallocate(descriptor, position, 1)),
+                (errno.EFBIG, lambda: os.copy_file_range(descriptor, descriptor, 4, 0, position))]:
+            with expect_error(error_number):
+                call()
+            assert remote.stat().st_size == local.stat().st_size == 4
