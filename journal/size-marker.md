@@ -71,3 +71,11 @@ Both runs above 28 MB/s had appends of 20 ms instead of about 40 ms. With 4+2, t
   `sendfile` calls, all with an extending writer on the same mount. Its reply raised the size while the agent waited for the last page. That reply now waits
   for the agent: 0 errors in 612 calls and 360 suspensions. One of those 179 files took over 2 s on the loaded machine, for a reason that was not found.
 - The suspension dropped the pages after the newest known size. The zeros of the last page begin at the kernel's size, which can be lower.
+
+## Removal of the option
+
+`use_size_marker` was deleted in 0.6.0. Under the marker, `statx` with `AT_STATX_DONT_SYNC`, `FIONREAD` and `RLIMIT_FSIZE` are inexact, and the option chose that for speed alone. A test at scale also saw `sendfile` fail
+with EINTR only with it. Ranks that extend one file with `O_RDWR` wait for announcements again, as they do by default. The key `atomic_write_size`, which had no effect, went with it.
+
+The markers for slow nodes and links stay, because their removal has not been measured. The tests of the marker now make a node a slow watcher by pausing it during announcements. The simulator and the audit
+reach these markers only through their faults, and the audit's scenarios `marker-default` and `marker-kernel-data` are deleted.

@@ -140,10 +140,6 @@ struct Config {
   bool use_kernel_cache = false;
   // Cleared by the mount option noatime. No key of the file sets it.
   bool updates_access_times = true;
-  // A node stops watching a file that grows frequently, so that O_RDWR writers wait for no size announcement
-  // and reach the rate of O_WRONLY. It is off because a few calls then see a marker in place of the size
-  // (docs/compatibility.md). Set it where many nodes extend one file (journal/size-marker.md).
-  bool use_size_marker = false;
   TokenPolicy token_policy = TokenPolicy::kAdaptive;
 };
 

@@ -62,7 +62,6 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"fuse_request_size"},
     {"write_prefetch_size"},
     {"write_buffer_size"},
-    {"atomic_write_size"},
     {"logged_payload_limit"},
     {"logged_shard_limit"},
     {"log_size"},
@@ -76,7 +75,6 @@ constexpr auto kConfigKeys = std::to_array<ConfigKey>({
     {"use_direct_io"},
     {"use_kernel_cache"},
     {"max_clock_skew"},
-    {"use_size_marker"},
     {"allow_read_only_mappings"},
     {"token_policy"},
 });

@@ -47,9 +47,6 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_size("fuse_request_size", config.fuse_request_size, {128 * kKiB, 128 * kMiB});
   reader.read_size("write_prefetch_size", config.write_prefetch_size, {0, kTiB});
   reader.read_size("write_buffer_size", config.write_buffer_size, {0, kGiB});
-  // Files of earlier releases have this key. It has no effect, because every write is atomic.
-  uint64_t atomic_write_size = 16 * kMiB;
-  reader.read_size("atomic_write_size", atomic_write_size, {128 * kKiB, 16 * kMiB});
   reader.read_size("logged_payload_limit", config.logged_payload_limit, {0, kMiB});
   reader.read_size("logged_shard_limit", config.logged_shard_limit, {0, 128 * kKiB});
   reader.read_size("log_size", config.log_size, {64 * kKiB, kGiB});
@@ -63,7 +60,6 @@ void read_tuning_settings(TableReader& reader, Config& config) {
   reader.read_boolean("use_direct_io", config.use_direct_io);
   reader.read_duration("max_clock_skew", config.max_clock_skew, {1ms, 24h});
   reader.read_boolean("use_kernel_cache", config.use_kernel_cache);
-  reader.read_boolean("use_size_marker", config.use_size_marker);
   reader.read_boolean("allow_read_only_mappings", config.allow_read_only_mappings);
   reader.read_choice("token_policy", config.token_policy, {"adaptive", "classic"});
   if (config.logged_payload_limit > config.log_size / 2) {

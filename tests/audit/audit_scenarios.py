@@ -67,8 +67,6 @@ SCENARIOS = {
                      client_type=AclClient),
     "no-io-uring": Scenario(DEFAULT_WORKLOADS, disks_have_io_uring=False),
     "kernel-data": Scenario(KERNEL_DATA_WORKLOADS),
-    "marker-default": Scenario(DEFAULT_WORKLOADS, settings={"use_size_marker": True}),
-    "marker-kernel-data": Scenario(KERNEL_DATA_WORKLOADS, settings={"use_size_marker": True}),
     "kernel-names": Scenario(KERNEL_NAME_WORKLOADS),
     "split-calls": Scenario([*DEFAULT_WORKLOADS[1:4], *KERNEL_DATA_WORKLOADS[:3]],
                             settings={"fuse_request_size": "128KiB"},

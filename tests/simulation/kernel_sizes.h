@@ -40,8 +40,7 @@ class KernelSizes : public fs::KernelCacheListener {
     suspended_inodes_.emplace(inode, std::make_shared<Event>());
     co_return;
   }
-  Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode, fs::SuspensionCause cause) override {
-    if (has_read_only_descriptors && cause != fs::SuspensionCause::kSlowNode) co_return nullptr;
+  Task<std::shared_ptr<Event>> try_to_suspend_size(InodeId inode) override {
     co_await suspend_size(inode);
     co_return suspended_inodes_.at(inode);
   }
@@ -68,8 +67,6 @@ class KernelSizes : public fs::KernelCacheListener {
   }
 
   std::function<void()> on_session_end;
-
-  bool has_read_only_descriptors = false;
 
  private:
   Simulator& simulator_;

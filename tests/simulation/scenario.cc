@@ -85,7 +85,6 @@ class Scenario {
     config.inode_cache_count = pick({4U, 32U, 1024U});
     config.append_relay_threshold = pick({1U, 2U, 32U});
     config.append_group_size = pick({2U, 32U});
-    config.use_size_marker = options_.seed % 5 == 2;
     config.resident_metadata_size = pick({uint64_t{512}, 4 * kKiB, 64 * kKiB, 1 * kGiB});
     if (options_.has_lapses) {
       config.expulsion_timeout = pick<Duration>({7s, 12s, 30s, 30s});

@@ -22,12 +22,11 @@ class SizeSuspender {
   void handle_stalled_change(InodeReference inode);
   // Returns once the kernel has the marker, or a size that covers the stalled changes so far.
   Task<> wait_for_suspension_or_fetch(InodeReference inode);
-  // Stops watching `inode` if this node is slow, or if Config::use_size_marker is set and announcements are
-  // frequent. `is_network_slow` is the verdict of the metanode.
+  // Stops watching `inode` if this node is slow. `is_network_slow` is the verdict of the metanode.
   void count_announcement(InodeReference inode, bool is_network_slow);
 
  private:
-  Task<> suspend_watch(InodeReference inode, SuspensionCause cause);
+  Task<> suspend_watch(InodeReference inode);
   Task<Status> resume_watch(InodeReference inode);
   Task<> refresh_after_stall(InodeReference inode);
 

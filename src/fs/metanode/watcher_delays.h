@@ -11,7 +11,7 @@ namespace gyrefs::fs {
 // each time, or by stalls, as behind a flapping link. See docs/internals/sizes.md.
 class WatcherDelays {
  public:
-  // From this many watchers on, a slow one suspends its size even without Config::use_size_marker.
+  // From this many watchers on, a slow one suspends its size.
   static constexpr size_t kManyWatcherCount = 8;
 
   struct Answer {

@@ -11,10 +11,9 @@ constexpr Range kAttributesOnly{fs::kMaxFileSize, kInfinity};
 
 }  // namespace
 
-Task<std::shared_ptr<Event>> KernelCache::try_to_suspend_size(InodeId inode, fs::SuspensionCause cause) {
-  const auto needs_exact_size = [cause](const NodeReference& node) {
-    return !node->exact_size_pins.is_empty() || node->size.marker_removal != nullptr ||
-           (cause != fs::SuspensionCause::kSlowNode && !node->read_only_pins.is_empty());
+Task<std::shared_ptr<Event>> KernelCache::try_to_suspend_size(InodeId inode) {
+  const auto needs_exact_size = [](const NodeReference& node) {
+    return !node->exact_size_pins.is_empty() || node->size.marker_removal != nullptr;
   };
   // Only the agent can remove a marker.
   for (const NodeReference& node : nodes_.get_nodes(inode)) {

@@ -72,12 +72,12 @@ REFUSED_CHANGES = [
 # Each value differs from the default.
 HARMLESS_VALUES = {
     "previous_lease_duration": "9s", "max_data_shards": 1, "operation_timeout": "2m", "flush_interval": "1m",
-    "scrub_interval": "0s", "metrics_port": 21000, "atomic_write_size": "128KiB",
+    "scrub_interval": "0s", "metrics_port": 21000,
     "fuse_request_size": "128KiB", "logged_payload_limit": "32KiB",
     "logged_shard_limit": 0, "log_size": "256KiB", "page_size": "4KiB", "data_cache_size": 0,
     "page_cache_size": "1MiB", "block_server_cache_size": 0, "inode_cache_count": 1,
     "append_relay_threshold": 1, "append_group_size": 2, "use_direct_io": False, "token_policy": "classic",
-    "use_size_marker": True, "write_prefetch_size": "1MiB", "lost_lock_timeout": "0s", "max_clock_skew": "1h",
+    "write_prefetch_size": "1MiB", "lost_lock_timeout": "0s", "max_clock_skew": "1h",
     "allow_read_only_mappings": True, "write_buffer_size": "1MiB", "use_kernel_cache": True,
     "expulsion_timeout": "1m",
 }

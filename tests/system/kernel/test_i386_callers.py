@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, open_descriptor
-from suspended_sizes_support import SharedFile
+from suspended_sizes_support import SLOW_LINK_SETTINGS, SharedFile, SlowLink
 from system_calls import RWF_NOAPPEND, call_fcntl_lock
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="needs an x86 processor")
@@ -99,8 +99,8 @@ def test_attribute_calls_are_recognized(cluster, call_as_i386):
 
 
 def test_open_without_large_file_support_succeeds_under_the_size_marker(make_cluster, call_as_i386):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, use_size_marker=True)
-    with (contextlib.closing(SharedFile(cluster, "file")) as file,
+    cluster = make_cluster(**SLOW_LINK_SETTINGS)
+    with (contextlib.closing(SlowLink(cluster)), contextlib.closing(SharedFile(cluster, "file")) as file,
           open_descriptor(cluster.mounts[1], os.O_RDONLY) as directory):
         file.extend_until_unwatched()
         call_as_i386(OPENAT, directory, "file", os.O_RDONLY)

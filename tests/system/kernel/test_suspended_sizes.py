@@ -20,7 +20,7 @@ from containers import Program
 from harness import KIB, MIB, open_descriptor, run_concurrently, wait_until
 from size_publication_support import (read_asynchronously, read_through_pipe, read_with_copy_file_range,
                                       read_with_sendfile)
-from suspended_sizes_support import RECORD, SharedFile
+from suspended_sizes_support import RECORD, SLOW_LINK_SETTINGS, SharedFile, SlowLink
 from system_calls import (call_fcntl_lock, drop_privileges, expect_error, get_cached_size, submit_io_uring,
                           submit_libaio)
 
@@ -41,15 +41,22 @@ def make_readers(copy_path):
 
 @pytest.fixture
 def cluster(request, make_cluster):
-    return make_cluster(nodes=2, managers=1, block_servers=3, disk_size="128MiB",
-                        lease_duration=getattr(request, "param", "60s"), use_size_marker=True)
+    return make_cluster(**SLOW_LINK_SETTINGS, disk_size="128MiB",
+                        lease_duration=getattr(request, "param", "60s"))
 
 
 @pytest.fixture
-def make_marked_file(cluster, request):
+def slow_link(cluster):
+    with contextlib.closing(SlowLink(cluster)) as link:
+        yield link
+
+
+@pytest.fixture
+def make_marked_file(cluster, slow_link, request):
     indexes = itertools.count()
 
     def create_marked_file():
+        slow_link.renew_verdict()
         file = SharedFile(cluster, f"file-{next(indexes)}")
         request.addfinalizer(file.close)
         file.extend_until_unwatched()
@@ -252,9 +259,8 @@ def test_descriptor_of_a_process_with_a_file_size_limit_prevents_the_marker(file
     assert run_with_file_size_limit(append_after_extensions) == 0
 
 
-@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_WRONLY | os.O_APPEND])
-def test_other_descriptors_keep_the_cached_size_exact(file, flags):
-    with open_descriptor(file.path, flags) as descriptor:
+def test_append_descriptor_keeps_the_cached_size_exact(file):
+    with open_descriptor(file.path, os.O_WRONLY | os.O_APPEND) as descriptor:
         for _ in range(50):
             assert get_cached_size(descriptor) == file.size
             file.extend_file()
@@ -325,7 +331,7 @@ def test_slow_reader_has_the_marker_until_it_recovers(make_cluster):
         assert get_cached_size(file.descriptor) == file.size
 
 
-def test_writer_of_another_user_without_a_file_size_limit_permits_the_marker(cluster):
+def test_writer_of_another_user_without_a_file_size_limit_permits_the_marker(cluster, slow_link):
     """The daemon may lack CAP_SYS_RESOURCE, which prlimit needs for such a process."""
     with contextlib.closing(SharedFile(cluster, "file")) as file, Program() as program:
         file.path.chmod(0o666)

@@ -3,12 +3,16 @@
 import contextlib
 import json
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 from system_calls import get_cached_size
 
 RECORD = b"r" * 1000
 MIN_MARKER_SIZE = 2**62
+# A metanode names a slow watcher only of a file with 8 watchers.
+SLOW_LINK_SETTINGS = {"nodes": 9, "managers": 1, "block_servers": 3}
 
 
 class SharedFile:
@@ -46,3 +50,41 @@ class SharedFile:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
         self.writer = self.descriptor = -1
+
+
+class SlowLink:
+    """Makes node-1 a slow watcher, which sets the marker of each file at its next announcement.
+
+    The cluster needs SLOW_LINK_SETTINGS. The verdict lasts for a minute after the last call of `renew_verdict`.
+    """
+
+    def __init__(self, cluster):
+        # O_APPEND keeps node-1 a watcher of this file.
+        self.file = SharedFile(cluster, "watched", os.O_RDWR | os.O_APPEND)
+        self.descriptors = [os.open(path, os.O_RDONLY) for path in cluster.get_paths("watched")[2:]]
+        self.renew_verdict()
+
+    def renew_verdict(self):
+        with contextlib.closing(SharedFile(self.file.cluster, "probe")) as probe:
+            for _ in range(20):
+                self.file.extend_file()
+                # The marker follows the answer to an announcement.
+                if any(probe.extend_file() or time.sleep(0.01) or probe.has_marker() for _ in range(10)):
+                    return
+                self.delay_announcement()
+        raise AssertionError("node-1 is not slow after 20 delayed announcements")
+
+    def delay_announcement(self):
+        with ThreadPoolExecutor(1) as executor:
+            self.file.cluster.pause("node-1")
+            try:
+                extension = executor.submit(self.file.extend_file)
+                time.sleep(1.1)
+            finally:
+                self.file.cluster.resume("node-1")
+            extension.result()
+
+    def close(self):
+        self.file.close()
+        for descriptor in self.descriptors:
+            os.close(descriptor)

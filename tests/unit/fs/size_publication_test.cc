@@ -588,6 +588,11 @@ class SizeSuspensionTest : public SizePublicationTest {
       watcher_.get_process().resume();
     }
   }
+  // With watcher_, the file then has WatcherDelays::kManyWatcherCount.
+  void add_watchers() {
+    for (size_t count = 1; count < WatcherDelays::kManyWatcherCount; ++count)
+      nodes_.emplace_back(simulator_.add_process(fmt::format("watcher-{}", count))).get_handle(inode_);
+  }
   void expect_resumed_watch() {
     wait_until([&] { return !kernel_.is_suspended(inode_); });
     EXPECT_EQ(get_kernel_size(), size_);
@@ -614,17 +619,16 @@ TEST_F(SizeSuspensionTest, BusyOrPausedWatcherIsNotSlow) {
   extend_between_stalls(30, 200ms, 200ms);
   extend_between_stalls(2, 1500ms, 20ms);
   extend_between_stalls(10, 1ms, 10ms);
-  EXPECT_EQ(get_count("slow_watcher_marker_count") + get_count("voluntary_size_marker_count"), 0);
+  EXPECT_EQ(get_count("slow_watcher_marker_count"), 0);
 }
 
-TEST_F(SizeSuspensionTest, WatcherBehindASlowLinkGetsTheMarkerOnlyWithTheOption) {
+TEST_F(SizeSuspensionTest, WatcherBehindASlowLinkGetsTheMarkerOnlyAmongManyWatchers) {
   // The role would leave a node that has never opened the file.
   metanode_.get_handle(inode_, OpenMode::kUnreadable);
   network_.get_options().bytes_per_second_by_receiver[watcher_.get_host()] = 400;
-  kernel_.has_read_only_descriptors = true;
   for (int count = 0; count < 40; ++count) extend_file();
   ASSERT_FALSE(kernel_.is_suspended(inode_));
-  simulator_.get_config().use_size_marker = true;
+  add_watchers();
   while (!kernel_.is_suspended(inode_) && size_ < kInitialSize + 80) extend_file();
   ASSERT_TRUE(kernel_.is_suspended(inode_));
   extend_file();
@@ -637,8 +641,7 @@ TEST_F(SizeSuspensionTest, WatcherBehindASlowLinkGetsTheMarkerOnlyWithTheOption)
 }
 
 TEST_F(SizeSuspensionTest, NoWatcherIsSlowIfTheWholeNetworkIs) {
-  simulator_.get_config().use_size_marker = true;
-  kernel_.has_read_only_descriptors = true;
+  add_watchers();
   metanode_.get_handle(inode_, OpenMode::kUnreadable);
   for (TestNode* node : {&first_writer_, &second_writer_})
     ASSERT_OK(node->run([&](FileSystem& fs) { return fs.open(inode_); }));
@@ -648,20 +651,17 @@ TEST_F(SizeSuspensionTest, NoWatcherIsSlowIfTheWholeNetworkIs) {
   EXPECT_EQ(get_count("slow_watcher_marker_count"), 0);
 }
 
-TEST_F(SizeSuspensionTest, EachVoluntarySuspensionNeedsTwiceAsManyAnnouncements) {
-  simulator_.get_config().use_size_marker = true;
-  for (const uint64_t expected_count : {3, 6, 12}) {
-    const uint64_t initial_size = size_;
-    while (!kernel_.is_suspended(inode_) && size_ < 1000) extend_file();
-    EXPECT_EQ(size_ - initial_size, expected_count);
-    extend_file();
-    const uint64_t announcement_count = get_count("size_announcement_count");
-    for (int count = 0; count < 10; ++count) extend_file();
-    EXPECT_EQ(get_count("size_announcement_count"), announcement_count);
-    kernel_.request_exact_size(inode_);
-    wait_until([&] { return !kernel_.is_suspended(inode_); });
-    EXPECT_EQ(get_kernel_size(), size_);
-  }
+TEST_F(SizeSuspensionTest, SuspensionEndsWhenACallNeedsTheSize) {
+  extend_between_stalls(12, 300ms, 20ms);
+  ASSERT_TRUE(kernel_.is_suspended(inode_));
+  extend_file();
+  const uint64_t announcement_count = get_count("size_announcement_count");
+  for (int count = 0; count < 10; ++count) extend_file();
+  EXPECT_EQ(get_count("size_announcement_count"), announcement_count);
+  kernel_.request_exact_size(inode_);
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(kernel_.is_suspended(inode_));
+  EXPECT_EQ(get_kernel_size(), size_);
 }
 
 TEST_F(SizePublicationTest, ReportOfAChangeWithoutEffectSuspendsNoSize) {

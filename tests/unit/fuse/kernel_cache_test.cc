@@ -263,18 +263,15 @@ TEST_F(KernelCacheTest, KeepsMarkerOfSuspendedSizeDuringPermissionChange) {
 }
 
 TEST_F(KernelCacheTest, RefusesOptionalMarkerWithPinOrWithoutAgent) {
-  const auto is_accepted = [&](fs::SuspensionCause cause) {
-    return simulator_.run(cache_.try_to_suspend_size(kFile.inode, cause)) != nullptr;
-  };
+  const auto is_accepted = [&] { return simulator_.run(cache_.try_to_suspend_size(kFile.inode)) != nullptr; };
   has_agent_ = false;
-  EXPECT_FALSE(is_accepted(fs::SuspensionCause::kSlowNode));
+  EXPECT_FALSE(is_accepted());
   has_agent_ = true;
   ExactSizePin pin = node_->exact_size_pins.add_pin();
-  EXPECT_FALSE(is_accepted(fs::SuspensionCause::kSlowNode));
-  pin = node_->read_only_pins.add_pin();
-  EXPECT_FALSE(is_accepted(fs::SuspensionCause::kFrequentAnnouncements));
+  EXPECT_FALSE(is_accepted());
+  pin.reset();
   EXPECT_EQ(cached_.size, 100);
-  EXPECT_TRUE(is_accepted(fs::SuspensionCause::kSlowNode));
+  EXPECT_TRUE(is_accepted());
   EXPECT_EQ(cached_.size, make_size_marker(100));
 }
 
@@ -293,8 +290,7 @@ TEST_F(KernelCacheTest, SetsMarkerOnlyAfterReadersOfLastPageAndOfSizeHaveRun) {
 }
 
 TEST_F(KernelCacheTest, FailsCallsAndKeepsMarkerUntilSizeIsResumed) {
-  const auto size_needed =
-      simulator_.run(cache_.try_to_suspend_size(kFile.inode, fs::SuspensionCause::kSlowNode));
+  const auto size_needed = simulator_.run(cache_.try_to_suspend_size(kFile.inode));
   EXPECT_ERROR(EIO, read_first_page(100));
   EXPECT_ERROR(EIO, simulator_.run(cache_.restore_exact_size(
                         node_, simulator_.get_environment().runtime.get_time() + 1min)));
