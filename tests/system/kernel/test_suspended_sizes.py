@@ -55,9 +55,9 @@ def slow_link(cluster):
 def make_marked_file(cluster, slow_link, request):
     indexes = itertools.count()
 
-    def create_marked_file():
+    def create_marked_file(flags=os.O_RDWR):
         slow_link.renew_verdict()
-        file = SharedFile(cluster, f"file-{next(indexes)}")
+        file = SharedFile(cluster, f"file-{next(indexes)}", flags)
         request.addfinalizer(file.close)
         file.extend_until_unwatched()
         return file
@@ -96,7 +96,6 @@ def test_calls_of_a_rank_keep_the_marker_and_cause_no_announcement(file):
     announcement_count = file.count_announcements()
     for _ in range(50):
         file.extend_file()
-        assert os.fstat(file.descriptor).st_size == file.path.stat().st_size == file.size
         assert os.pread(file.descriptor, MIB, file.size - 10) == RECORD[:10]
         call_fcntl_lock(file.descriptor, fcntl.F_SETLK, fcntl.F_WRLCK, file.size, 1)
         file.size += os.pwrite(file.descriptor, RECORD, file.size)
@@ -104,6 +103,21 @@ def test_calls_of_a_rank_keep_the_marker_and_cause_no_announcement(file):
         assert file.has_marker()
     assert file.count_announcements() == announcement_count
     assert os.readlink(f"/proc/self/fd/{file.descriptor}") == str(file.path)
+
+
+def test_stat_keeps_the_marker_of_a_file_without_a_local_writer(make_marked_file):
+    file = make_marked_file(os.O_RDONLY)
+    announcement_count = file.count_announcements()
+    for _ in range(50):
+        file.extend_file()
+        assert os.fstat(file.descriptor).st_size == file.path.stat().st_size == file.size
+        assert file.has_marker()
+    assert file.count_announcements() == announcement_count
+
+
+def test_stat_of_a_file_with_a_local_writer_is_not_answered_under_the_marker(file):
+    """A truncation can start before the reply, and some kernels then return their cached size."""
+    assert os.fstat(file.descriptor).st_size == file.size == get_cached_size(file.descriptor)
 
 
 def test_each_read_call_sees_each_remote_change_of_the_size(cluster, make_marked_file):
@@ -188,7 +202,8 @@ def test_replies_with_attributes_leave_no_stale_size(make_marked_file):
                  lambda file: os.rename(file.path, file.path.with_suffix(".renamed")),
                  lambda file: os.access(file.path, os.R_OK), lambda file: os.chown(file.writer_path, 1, 1),
                  change_mode_remotely):
-        file = make_marked_file()
+        # A permission check removes the marker of a file that is open for writing.
+        file = make_marked_file(os.O_RDONLY if call is change_mode_remotely else os.O_RDWR)
         call(file)
         file.extend_file()
         assert read_asynchronously(submit_libaio, file.descriptor, file.size - 1) == b"r"

@@ -6,6 +6,7 @@ import os
 import platform
 import secrets
 import signal
+import threading
 from pathlib import Path
 
 import pytest
@@ -115,3 +116,13 @@ class Cgroup:
             yield
         finally:
             (self.path / control).write_text(thawed)
+
+
+def start_blocked_call(executor, function, descriptor, *arguments):
+    """Returns the future of `function`, once that has ended or waits in a system call on `descriptor`."""
+    thread_ids = []
+    future = executor.submit(
+        lambda: thread_ids.append(threading.get_native_id()) or function(descriptor, *arguments))
+    wait_until(lambda: future.done() or
+               thread_ids and get_system_call(thread_ids[0])[1:2] == [hex(descriptor)])
+    return future

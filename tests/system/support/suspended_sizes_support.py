@@ -55,7 +55,7 @@ class SharedFile:
 class SlowLink:
     """Makes node-1 a slow watcher, which sets the marker of each file at its next announcement.
 
-    The cluster needs SLOW_LINK_SETTINGS. The verdict lasts for a minute after the last call of `renew_verdict`.
+    The cluster needs SLOW_LINK_SETTINGS. The verdict lasts for a minute after `renew_verdict`.
     """
 
     def __init__(self, cluster):

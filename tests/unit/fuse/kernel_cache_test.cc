@@ -216,6 +216,17 @@ TEST_F(PendingTruncationTest, StatWaitsForTheTruncationAndAgentRemovesMarkerAfte
   EXPECT_EQ(cached_.size, 10);
 }
 
+TEST_F(PendingTruncationTest, StatCouldReturnTheMarkerUntilTheFailedTruncationHasEnded) {
+  announce_size(1, 10);
+  cache_.end_truncation(node_);
+  simulator_.run_for(100ms);
+  EXPECT_TRUE(cache_.may_have_marker(*node_));
+  EXPECT_TRUE(cache_.may_stat_return_cached_size(*node_, false));
+  dropped_reply_count_ = 0;
+  simulator_.run_for(1s);
+  EXPECT_FALSE(cache_.may_have_marker(*node_));
+}
+
 TEST_F(KernelCacheTest, FailsAtDeadlineAndRaisesSizeOnlyAfterEarlierReplyIsApplied) {
   const Request request = make_request(FUSE_LINK);
   cache_.begin_unconditional_reply(request, *node_, 100);
