@@ -54,3 +54,6 @@ These follow from reading. The emulation showed none of them. Each needs a `spli
 - The size stems from an append that took its offset before a truncation.
 - The correction waits for a `fallocate`, a copy into the file, or a SETATTR that sets no size.
 - A read has shown a truncation to the size that the local truncation requests, and that truncation has not returned.
+
+A later attempt did not reproduce the second case on v892: in three runs of 10 s, one node truncated and extended a file, while another called `fallocate` and `sendfile` on it. No fix was built.
+A marker would outlast the `fallocate`, whose reply carries no size, and the next append would take its offset from it. `TruncationDuringALocalAllocationLeavesNoObsoleteSize` is an expected failure on the model of the kernel.

@@ -155,6 +155,14 @@ TEST_F(KernelCacheTest, LowersUnstableSizeInBackground) {
   EXPECT_EQ(cached_.size, 10);
 }
 
+// An expected failure: some kernels cut a splice at the cached size before its READ.
+TEST_F(KernelCacheTest, TruncationDuringALocalAllocationLeavesNoObsoleteSize) {
+  cache_.mark_size_unstable(*node_);
+  dropped_reply_count_ = INT_MAX;
+  announce_size(1, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cached_.size, kFile.size), "cached_.size");
+}
+
 // The kernel drops the agent's replies during a truncation. A copy may take its length from the cached size.
 class PendingTruncationTest : public KernelCacheTest {
  protected:
