@@ -11,10 +11,10 @@ constexpr int64_t kMaxUnevenSurplus = 128 * kKiB;
 // No surplus takes these units below kTransactionLevel.
 constexpr int64_t kRequiredTransactionUnitCount = kTransactionLevel - kGrowthLevel;
 
-int64_t get_weight(MetadataUse use) { return use == MetadataUse::kTransaction ? 1 : kCallWeight; }
+int64_t get_weight(MetadataUse use) { return is_for_transaction(use) ? 1 : kCallWeight; }
 
 uint64_t get_reservation_limit(const proto::MetadataUsage& usage, MetadataUse use) {
-  if (use == MetadataUse::kTransaction) return get_level_bytes(usage, kTransactionLevel);
+  if (is_for_transaction(use)) return get_level_bytes(usage, kTransactionLevel);
   if (use == MetadataUse::kCompaction) return get_level_bytes(usage, kCompactionLevel);
   return get_level_bytes(usage, use == MetadataUse::kGrowth ? kGrowthLevel : kDeallocationLevel);
 }
@@ -45,7 +45,7 @@ uint64_t get_max_surplus(const proto::MetadataUsage& usage, MetadataUse use, int
   const int64_t minimum_surplus =
       std::min({unused_share, kMaxUnevenSurplus, (free_bytes - get_call_budget(usage) / 8) / 2});
   const int64_t call_surplus = std::max(free_bytes / (2 * usage.reservation_count() + 4), minimum_surplus);
-  if (use != MetadataUse::kTransaction || usage.is_nearly_full()) return std::max<int64_t>(call_surplus, 0);
+  if (!is_for_transaction(use) || usage.is_nearly_full()) return std::max<int64_t>(call_surplus, 0);
   // A metanode waits for credit under the lock of its inode, so the congestion of calls must not deny it any.
   const auto unit_size = static_cast<int64_t>(get_level_bytes(usage, 1));
   const int64_t transaction_surplus =
@@ -59,7 +59,7 @@ uint64_t get_fair_share(const proto::MetadataUsage& usage) {
 }
 
 bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count) {
-  if (use == MetadataUse::kTransaction) return false;
+  if (is_for_transaction(use)) return false;
   const uint64_t permanent_bytes = get_permanent_bytes(usage);
   if (use == MetadataUse::kGrowth && usage.is_nearly_full()) return true;
   // The headers of the rings, which are never trimmed, take less than one unit.

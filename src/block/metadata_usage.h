@@ -48,7 +48,7 @@ uint64_t get_max_surplus(const proto::MetadataUsage& usage, MetadataUse use, int
                          uint64_t sum);
 // Returns the bytes that one account for calls may keep while the area is congested.
 uint64_t get_fair_share(const proto::MetadataUsage& usage);
-// True if only a removal can make `byte_count` bytes reservable for `use`. Never true for kTransaction.
+// True if only a removal can make `byte_count` bytes reservable for `use`. Never true for a transaction.
 bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count);
 // True if logs and reservations take more than half of the space that the permanent bytes leave for growth.
 bool is_congested(const proto::MetadataUsage& usage);

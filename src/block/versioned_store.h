@@ -33,9 +33,15 @@ enum class MetadataUse : uint8_t {
   kDeallocation,
   // The replacement of inline data by extents, which lowers the permanent bytes.
   kCompaction,
-  // The log record and the checkpoint of a transaction, including a removal. Never fails with ENOSPC (I11).
+  // The log record and the checkpoint of a transaction. Never fails with ENOSPC, but waits while the
+  // permanent
+  // bytes are beyond its level.
   kTransaction,
+  // The same for a transaction that freeing space depends on. It is admitted at any level (I11).
+  kReclamation,
 };
+
+constexpr bool is_for_transaction(MetadataUse use) { return use >= MetadataUse::kTransaction; }
 
 // The recovery of an incarnation needs its reservations for transactions until its metadata is replayed, and
 // those for calls until its end.

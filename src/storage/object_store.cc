@@ -246,6 +246,8 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
                                std::ranges::any_of(prepared.operations, &Operation::is_tree_operation);
     if (prepared.needs_partition) prepared.partition = partitions.select_partition();
   }
+  // Without an object, only the ring changes, and the next trim frees that.
+  if (transaction.changes_.empty()) transaction.allow_overdraft();
   block::VersionedStore& store = context_->store;
   Backoff backoff(context_->environment.runtime, kPeerRetry);
   for (bool is_space_short = false;;) {
@@ -253,11 +255,11 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
     const SpaceDemands demands =
         list_space_demands(prepared_changes, owner_, transaction.cleanup_ids_.size(),
                            transaction.usage_changes_.get_entries().size(), is_space_short);
-    if (auto reservation = store.try_reserve_space(block::MetadataUse::kTransaction, demands)) {
+    if (auto reservation = store.try_reserve_space(transaction.space_use_, demands)) {
       reservation_.merge(*std::move(reservation));
       break;
     }
-    if ((co_await store.request_credit(block::MetadataUse::kTransaction, demands)).ok()) continue;
+    if ((co_await store.request_credit(transaction.space_use_, demands)).ok()) continue;
     is_space_short = true;
     request_checkpoints();
     co_await backoff.wait_for_retry();

@@ -117,6 +117,9 @@ class Transaction {
   void clear_lost_keys(Object& object);
   // Adds `id` to the store's cleanup set.
   void request_cleanup(ObjectId id);
+  // Admits the transaction however full the metadata areas are. Only for one that freeing space depends on:
+  // a step of a removal, whose record is at most VersionedStore::get_step_size, a replay, or a flush.
+  void allow_overdraft() { space_use_ = block::MetadataUse::kReclamation; }
   // These are added to the store's usage totals.
   UsageTable& get_usage_changes() { return usage_changes_; }
   // `listener` is called when the transaction enters the log.
@@ -138,6 +141,7 @@ class Transaction {
   std::vector<ObjectId> cleanup_ids_;
   UsageTable usage_changes_;
   std::function<void(LogPosition)> position_listener_;
+  block::MetadataUse space_use_ = block::MetadataUse::kTransaction;
   Status status_;
 };
 

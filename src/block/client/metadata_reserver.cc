@@ -40,7 +40,7 @@ MetadataReserver::MetadataReserver(const Environment& environment, QuorumClient&
 MetadataReserver::Charges MetadataReserver::list_charges(MetadataUse use,
                                                          std::span<const SpaceDemand> demands) {
   const ReservationKind kind =
-      use == MetadataUse::kTransaction ? ReservationKind::kTransactions : ReservationKind::kCalls;
+      is_for_transaction(use) ? ReservationKind::kTransactions : ReservationKind::kCalls;
   Charges charges;
   for (const SpaceDemand& demand : demands) {
     const ReplicaSetId replica_set = quorum_.get_set(demand.space, demand.owner);
@@ -148,7 +148,7 @@ Task<Status> MetadataReserver::request_credit(MetadataUse use, std::span<const S
 
   const Charges charges = list_charges(use, demands);
   // A transaction holds the lock of its inode, and only a replica can decide about its overdraft.
-  if (use != MetadataUse::kTransaction) {
+  if (!is_for_transaction(use)) {
     co_await wait_for_shares(charges);
     // A refusal costs several commits, and all credit.
     if (const std::optional<DiskId> disk = find_congested_disk(use, charges)) {
@@ -169,7 +169,7 @@ Task<Status> MetadataReserver::request_credit(MetadataUse use, std::span<const S
     }
   };
   const bool may_overdraw =
-      use == MetadataUse::kTransaction && std::ranges::all_of(accounts_, [](const auto& entry) {
+      is_for_transaction(use) && std::ranges::all_of(accounts_, [](const auto& entry) {
         return entry.second.kind != ReservationKind::kTransactions || entry.second.held_bytes == 0;
       });
   MetadataReservation reservation;

@@ -138,6 +138,7 @@ Task<Status> RecordRecovery::replace_entries(const Region& region,
     co_await objects_.wait_for_space();
     const Mutex::Permit permit = co_await object_.lock();
     storage::Transaction transaction;
+    transaction.allow_overdraft();
     for (size_t count = 0; count < kRecoveryStepCount && change != changes.end(); ++count, ++change) {
       const auto& [key, value] = *change;
       value ? transaction.put(object_, key, *value) : transaction.erase(object_, key);

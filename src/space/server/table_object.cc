@@ -98,6 +98,8 @@ Task<> TableObject::run_transactions() {
     co_await objects_.wait_for_space();
     Mutex::Permit permit = co_await object_.lock();
     storage::Transaction transaction;
+    // Every free waits for this transaction.
+    transaction.allow_overdraft();
     transaction.set_header(object_, prepare_transaction_());
     const uint64_t change_count = change_count_;
     for (const auto& [key, value] : std::exchange(changed_entries_, {})) {

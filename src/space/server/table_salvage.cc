@@ -49,6 +49,7 @@ Task<Status> start_salvage(const proto::SpaceTableHeader& header, storage::Objec
   const Mutex::Permit permit = co_await object.lock();
   co_await object.drop_unreadable_pages();
   storage::Transaction transaction;
+  transaction.allow_overdraft();
   transaction.set_header(object, header.SerializeAsString());
   co_return co_await objects.apply(std::move(transaction));
 }
@@ -78,6 +79,7 @@ Task<Status> salvage_region_table(Environment environment, cluster::Membership& 
                         co_await object.scan(begin, std::string(storage::Object::kMaxKeySize + 1, '\xff'),
                                              kSalvageStepCount));
     storage::Transaction transaction;
+    transaction.allow_overdraft();
     for (const storage::ObjectEntry& entry : entries) filter.visit_entry(entry, transaction);
     if (entries.size() == kSalvageStepCount) {
       begin = entries.back().key + '\0';
