@@ -107,6 +107,8 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_flag("--lapses", options.has_lapses, "End more leases, and let their nodes resume");
   app.add_option("--fill-nodes", options.fill_node_count,
                  "Let this many nodes fill the metadata areas at once instead");
+  app.add_flag("--fill-and-delete", options.fills_and_deletes,
+               "Fill the file system, change it, restart all processes, and delete everything instead");
   CLI11_PARSE(app, argument_count, arguments);
 
   const bool expects_failure = !guard_name.empty();

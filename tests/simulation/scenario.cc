@@ -374,6 +374,7 @@ ScenarioResult collect_result(Simulator& simulator, std::vector<std::string> vio
 }
 
 ScenarioResult run_scenario(const ScenarioOptions& options) {
+  if (options.fills_and_deletes) return run_exhaustion_scenario(options);
   if (options.quota_node_count > 0) return run_quota_scenario(options);
   if (options.snapshot_node_count > 0) return run_snapshot_scenario(options);
   if (options.fill_node_count > 0) return run_fill_scenario(options);

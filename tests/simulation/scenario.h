@@ -33,6 +33,7 @@ struct ScenarioOptions {
   // Adds a workload for buffered files. Without faults, the files of all workloads are buffered.
   bool has_buffered_files = false;
   bool has_snapshots = false;
+  bool fills_and_deletes = false;
   size_t quota_node_count = 0;
   size_t snapshot_node_count = 0;
   size_t forecast_node_count = 0;
@@ -68,5 +69,10 @@ ScenarioResult run_snapshot_scenario(const ScenarioOptions& options);
 // The scenario for a positive fill_node_count: all nodes add metadata at once until ENOSPC, while a block
 // server and a tenth of them crash. They then verify and remove their files, which must make space.
 ScenarioResult run_fill_scenario(const ScenarioOptions& options);
+
+// The scenario for fills_and_deletes: a few nodes fill the smallest disks, and then make every kind of
+// change. After a restart of all processes they delete everything. The permanent bytes must stay below
+// block::kTransactionLevel, and only the root directory may remain.
+ScenarioResult run_exhaustion_scenario(const ScenarioOptions& options);
 
 }  // namespace gyrefs
