@@ -164,6 +164,8 @@ Task<> Catalog::commit(CatalogContents contents, bool rewrites_all) {
   // The entries of an unreadable page are in memory, so a second attempt restores them.
   for (;; rewrites_all = true) {
     storage::Transaction transaction;
+    // The recovery of a member waits for this transaction.
+    transaction.allow_overdraft();
     transaction.set_header(*object_, header.SerializeAsString());
     for (const std::string& key : contents.malformed_keys) transaction.erase(*object_, key);
     for (const auto& [key, value] : old_entries) {
