@@ -5,6 +5,9 @@
 namespace gyrefs::space {
 namespace {
 
+// Bounds the transactions of the region table, which a full metadata area must have space for.
+constexpr size_t kFreeStepRangeCount = 256;
+
 std::map<RegionId, RangeSet> group_by_region(
     const google::protobuf::RepeatedPtrField<proto::SpaceExtent>& extents) {
   ExtentSet set;
@@ -57,11 +60,16 @@ auto ReleaseService::handle_release_owner(const proto::SpaceReleaseOwnerRequest&
 auto ReleaseService::handle_free(const proto::SpaceFreeRequest& request, rpc::CallContext& /*context*/)
     -> Task<EmptyResult> {
   for (const auto& [id, bytes] : group_by_region(request.extents())) {
-    CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(id));
-    const uint64_t preallocated_bytes = table_.get_totals().preallocated_bytes;
-    if (region != nullptr) table_.free_bytes(region, bytes.get_ranges());
-    usage_.record_ended_preallocation(preallocated_bytes - table_.get_totals().preallocated_bytes);
-    if (region == nullptr || !region->layout.is_preallocation()) ++free_count_;
+    const std::vector<Range> ranges = bytes.get_ranges();
+    for (size_t begin = 0; begin < ranges.size(); begin += kFreeStepRangeCount) {
+      // This waits until the previous steps are in a transaction.
+      CO_ASSIGN_OR_RETURN(const RegionHandle region, co_await table_.load_region(id));
+      const uint64_t preallocated_bytes = table_.get_totals().preallocated_bytes;
+      const size_t count = std::min(kFreeStepRangeCount, ranges.size() - begin);
+      if (region != nullptr) table_.free_bytes(region, std::span(ranges).subspan(begin, count));
+      usage_.record_ended_preallocation(preallocated_bytes - table_.get_totals().preallocated_bytes);
+      if (region == nullptr || !region->layout.is_preallocation()) ++free_count_;
+    }
   }
   co_return co_await commit_table();
 }

@@ -107,6 +107,7 @@ Task<> TableObject::run_transactions() {
     }
     if (failure_.ok()) record_damage(co_await objects_.apply(std::move(transaction))).IgnoreError();
     permit.reset();
+    environment_.count_event("region_table_transaction_count");
     while (!logged_transactions_.empty() && object_.is_durable(logged_transactions_.front().position)) {
       logged_transactions_.pop_front();
     }

@@ -64,6 +64,24 @@ TEST(FullSpaceTest, ReusesScatteredRows) {
   cluster.expect_consistent(kept);
 }
 
+// A full metadata area has space only for transactions of a bounded size.
+TEST(FullSpaceTest, FreesManyRangesOfOneRegionInSeveralTransactions) {
+  constexpr uint64_t kRangeCount = 8000;
+  constexpr uint64_t kMaxRangesPerTransaction = 1280;
+  SpaceCluster cluster;
+  const StoredData stored = cluster.write(0, kRangeCount * 16);
+  std::vector<StoredData> kept;
+  std::vector<StoredData> freed;
+  for (uint64_t index = 0; index < 2 * kRangeCount; ++index)
+    (index % 2 == 0 ? kept : freed).push_back(get_part(stored, index * 8, 8));
+  cluster.release_all_regions();
+  const uint64_t initial_count = cluster.get_count("region_table_transaction_count");
+  cluster.free(1, freed);
+  EXPECT_GE(cluster.get_count("region_table_transaction_count") - initial_count,
+            kRangeCount / kMaxRangesPerTransaction);
+  cluster.expect_consistent(kept);
+}
+
 TEST(FullSpaceTest, AsksOtherNodesToReclaimSpace) {
   SpaceCluster cluster({.disk_size = 8 * kMiB});
   const std::vector<StoredData> writes = cluster.fill(0);
