@@ -35,6 +35,9 @@ struct DiskLayout {
   // Returns the part of the log that may be in use. The rest is for one batch of a client, one of the
   // log compactor, and the local entries, purges and discards that do not wait for space.
   uint64_t get_metadata_capacity() const { return log_size - 2 * get_max_batch_size() - 32 * kSectorSize; }
+  // Returns the part of the client's batch that an overfull log uses for live records. Such a log accepts no
+  // larger value.
+  uint64_t get_metadata_extension_size() const { return get_max_batch_size() / 2 - kSectorSize; }
 
   // The reserve of the data area consists of a work area and a margin, each of this size.
   uint64_t get_work_area_sector_count() const { return data_sector_count / 64; }

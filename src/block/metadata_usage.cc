@@ -68,6 +68,11 @@ bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_
              get_reservation_limit(usage, use);
 }
 
+bool is_overfull(const proto::MetadataUsage& usage) {
+  return get_permanent_bytes(usage) >= get_level_bytes(usage, kTransactionLevel) ||
+         usage.live_bytes() >= get_level_bytes(usage, kWriteLevel);
+}
+
 bool is_congested(const proto::MetadataUsage& usage) {
   return 2 * get_reservable_bytes(usage, MetadataUse::kGrowth) < get_call_budget(usage);
 }

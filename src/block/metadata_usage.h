@@ -19,10 +19,13 @@ constexpr uint64_t kCompactionLevel = 53;
 constexpr uint64_t kTransactionLevel = 58;
 // The shard table grows until the permanent bytes reach this level, which leaves the rest to transactions.
 constexpr uint64_t kShardTableLevel = 53;
-// The live bytes at which a block server refuses writes, entries from peers, and tombstones.
-constexpr uint64_t kWriteLevel = 61;
-constexpr uint64_t kCatchUpLevel = 62;
-constexpr uint64_t kTombstoneLevel = 63;
+// Beyond these live bytes the log uses its extension, and a catch-up takes sectors for pages without a grant.
+constexpr uint64_t kExtensionLevel = 61;
+// The live bytes at which a replica that is not catching up refuses the blocks of its peers.
+constexpr uint64_t kAntiEntropyLevel = 62;
+// A block server refuses writes at these live bytes plus half of the extension. Versions up to 0.5.0 can
+// leave a log at kAntiEntropyLevel, and the removals that empty it need the difference.
+constexpr uint64_t kWriteLevel = 63;
 
 inline uint64_t get_level_bytes(const proto::MetadataUsage& usage, uint64_t level) {
   return usage.capacity() / kMetadataUnitCount * level;
@@ -50,6 +53,8 @@ uint64_t get_max_surplus(const proto::MetadataUsage& usage, MetadataUse use, int
 uint64_t get_fair_share(const proto::MetadataUsage& usage);
 // True if only a removal can make `byte_count` bytes reservable for `use`. Never true for a transaction.
 bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count);
+// True if the area has space only for kReclamation.
+bool is_overfull(const proto::MetadataUsage& usage);
 // True if logs and reservations take more than half of the space that the permanent bytes leave for growth.
 bool is_congested(const proto::MetadataUsage& usage);
 // True if the reservations of transactions, which `usage` includes, may become permanent bytes although no

@@ -196,6 +196,17 @@ class StatusCollector {
     return disks_[disk]->is_caught_up() ? "up" : "catching_up";
   }
 
+  void add_metadata_problem(const std::string& name, const proto::MetadataUsage& usage) {
+    if (usage.capacity() > 0 && block::is_overfull(usage)) {
+      add_problem(
+          fmt::format("the metadata area of block server {} is overfull, and admits only removals and "
+                      "recoveries; delete files or snapshots, or add a disk",
+                      name));
+    } else if (usage.is_nearly_full()) {
+      add_problem(fmt::format("the metadata area of block server {} is nearly full", name));
+    }
+  }
+
   void add_disks() {
     const cluster::DiskSurvey survey{disk_table_, disks_};
     std::set<std::string> failed_groups;
@@ -208,9 +219,7 @@ class StatusCollector {
       // A replica that is catching up counts toward no majority (I2).
       if (state == "down" || state == "hung" || (disks_[disk].ok() && !disks_[disk]->is_caught_up()))
         failed_groups.insert(server.failure_group);
-      if (disks_[disk].ok() && disks_[disk]->metadata_usage().is_nearly_full()) {
-        add_problem(fmt::format("the metadata area of block server {} is nearly full", server.name));
-      }
+      if (disks_[disk].ok()) add_metadata_problem(server.name, disks_[disk]->metadata_usage());
       const uint64_t unreadable_count = disks_[disk].ok() ? disks_[disk]->unreadable_sector_count() : 0;
       if (unreadable_count > 0) {
         add_problem(fmt::format("block server {} has {} unreadable sectors; run `gyrefs scrub`", server.name,

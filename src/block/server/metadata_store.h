@@ -61,7 +61,7 @@ class MetadataStore {
   void write_local(const StoreKey& key, std::string_view value);
   void erase_local(const StoreKey& key);
   // True if a value of `size` bytes fits for the local `key`. It may use space that all other entries leave.
-  // The permanent bytes must stay within `level`.
+  // The permanent bytes must stay within `level`, unless that is kMetadataUnitCount.
   bool has_space_for_local(const StoreKey& key, uint64_t size, uint64_t level);
   // Many tombstones are purged in the background.
   void purge_tombstones(ReplicaSetId replica_set, uint64_t purge_round_limit);
@@ -99,6 +99,9 @@ class MetadataStore {
   void finish_promoted_ranges(size_t count);
 
  private:
+  enum class WritePriority : uint8_t { kNormal, kUrgent, kTombstone, kLocal };
+  enum class ShortageSeverity : uint8_t { kNearlyFull, kOverfull, kRefusesWrites };
+
   // Lets the pages take sectors of the disk's reserve if the log stays too full for writes to preallocated
   // ranges. Those writes poll the usage meanwhile.
   void evict_into_reserve_if_due(const proto::MetadataUsage& usage);
@@ -112,7 +115,11 @@ class MetadataStore {
   void remove_corrupt_page(BucketId bucket, const PageDescriptor& page);
 
   uint64_t get_live_limit() const;
-  uint64_t get_used_limit() const { return capacity_; }
+  uint64_t get_used_limit() const;
+  // Returns the live bytes up to which the log accepts a write of `priority`.
+  uint64_t get_write_limit(WritePriority priority) const;
+  // Logs that the area refuses calls or writes, unless it has lately logged `severity` or a higher one.
+  void log_shortage(ShortageSeverity severity);
   uint64_t get_first_live_position() const;
   bool needs_compaction() const;
   bool needs_anchors() const;
@@ -126,7 +133,10 @@ class MetadataStore {
   Environment environment_;
   LossHandler on_loss_;
   uint64_t capacity_;
+  uint64_t extension_size_;
   bool is_nearly_full_ = false;
+  ShortageSeverity logged_severity_{};
+  TimePoint next_shortage_log_time_ = TimePoint::min();
   // Since when the log has been too full for writes to preallocated ranges.
   std::optional<TimePoint> full_time_;
   DiskLog log_;

@@ -19,7 +19,7 @@ bool can_store_deferred_entries(const MetadataStore& store, const Replica& repli
 
 // The peers have the entries, so this disk needs them more than the file data that the leader plans.
 void raise_quota_for_merge(MetadataStore& store, const Replica& replica) {
-  const bool is_log_full = store.get_index().get_live_bytes() > store.get_unit_size() * kWriteLevel;
+  const bool is_log_full = store.get_index().get_live_bytes() > store.get_unit_size() * kExtensionLevel;
   if (replica.get_state().integrity() == proto::ReplicaState::EMPTY) {
     // The shards of a replacement need the other sectors, and a log below kShardTableLevel.
     if (is_log_full || get_permanent_bytes(store.get_usage()) > store.get_unit_size() * kDeallocationLevel)
@@ -508,6 +508,11 @@ Task<Status> Synchronizer::try_merge_entry(const proto::StoreEntry& entry) {
   if (!key.is_tombstone() && StoreKey::is_object_bucket(key.get_bucket_id().bucket) &&
       should_defer_objects(store_, replica_))
     co_return replica_.defer_entry(entry);
+  // The removals that make space for this entry need the rest of the log.
+  const bool is_catching_up = replica_.is_member() && !replica_.is_caught_up();
+  if (!is_catching_up && !key.is_tombstone() && StoreKey::is_object_bucket(key.get_bucket_id().bucket) &&
+      store_.get_index().get_live_bytes() + entry.value().size() > store_.get_unit_size() * kAntiEntropyLevel)
+    co_return make_error(ENOSPC, "the metadata area is full");
   co_return store_.merge(key, decode_version(entry), entry.value(),
                          /*is_catch_up=*/true);
 }
