@@ -54,6 +54,14 @@ struct SpaceDemand {
   uint64_t byte_count = 0;
 };
 
+// By the last reports of the block servers.
+struct PageSpace {
+  // The least bytes that a disk has left for metadata outside its log.
+  uint64_t free_bytes = kInfinity;
+  // The most bytes of metadata that a disk holds.
+  uint64_t used_bytes = 0;
+};
+
 // The blocks of one (space, owner) have the same replicas.
 struct BlockKey {
   KeySpace space{};
@@ -120,6 +128,7 @@ class VersionedStore {
   virtual bool has_deferred_entries() const { return false; }
   // Returns a number of bytes for which the smallest metadata area has space even when it is full.
   virtual uint64_t get_step_size() const = 0;
+  virtual PageSpace get_page_space() const { return {}; }
   virtual uint32_t get_set_count() const = 0;
   // False if, by its last report, a replica of (space, owner) has no space for pages from other replica sets.
   virtual bool accepts_pages(KeySpace space, uint64_t owner) const = 0;

@@ -169,7 +169,7 @@ SalvagePlan SalvagePlanner::finish_plan() && {
   if (S_ISDIR(record.mode())) merge_directory_indexes();
   for (auto& [name, entry] : entry_by_name_) plan_.directory_entries.push_back(std::move(entry));
   if (S_ISREG(record.mode())) check_gap({mapped_end_, record.size()});
-  if (mapped_end_ > record.size() && !record.is_truncating()) {
+  if (mapped_end_ > record.size() && !record.is_truncating() && !record.is_deleted()) {
     plan_.problems.push_back(
         fmt::format("the block map ends at {}, beyond the size {}", mapped_end_, record.size()));
     record.set_size(mapped_end_);

@@ -39,6 +39,18 @@ Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_entries(
   return reserve_space(block::MetadataUse::kGrowth, std::move(demands));
 }
 
+Task<Result<block::MetadataReservation>> MetadataAdmission::reserve_for_objects(
+    const std::map<InodeId, uint64_t>& growth) {
+  Demands demands;
+  for (const auto& [id, byte_count] : growth)
+    demands.push_back({block::KeySpace::kObject, id, storage::estimate_stored_size(byte_count)});
+  return reserve_space(block::MetadataUse::kDeallocation, std::move(demands));
+}
+
+Task<Status> MetadataAdmission::wait_while_exhausted() {
+  co_return (co_await reserve_space(block::MetadataUse::kCompaction, {})).status();
+}
+
 Task<bool> MetadataAdmission::reclaim_space() {
   co_await reclaim_space_();
   co_return true;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 
 #include "block/versioned_store.h"
 #include "runtime/environment.h"
@@ -11,7 +12,7 @@ namespace gyrefs::fs {
 
 // Reserves the metadata space of a call before the call takes effect, so that its flush, its checkpoint and
 // its replay fit (I11). The methods fail with ENOSPC, wait while an area is congested, and are called without
-// a pin (I6). Removals and truncations need no reservation of this kind.
+// a pin (I6).
 class MetadataAdmission {
  public:
   // `reclaim_space` completes the removals of this node. It may be cancelled.
@@ -31,6 +32,12 @@ class MetadataAdmission {
   Task<Result<block::MetadataReservation>> reserve_for_entries(InodeId inode, uint64_t byte_count,
                                                                InodeId new_inode = 0,
                                                                uint64_t target_size = 0);
+  // For versions and larger headers, with the added bytes of each object in `growth`.
+  Task<Result<block::MetadataReservation>> reserve_for_objects(const std::map<InodeId, uint64_t>& growth);
+  // Returns true if an area has reached the last level that any call may fill.
+  bool is_exhausted() const { return !blocks_.try_reserve_space(block::MetadataUse::kCompaction, {}); }
+  // Returns at once unless is_exhausted. Then waits while that is temporary, or fails with ENOSPC.
+  Task<Status> wait_while_exhausted();
 
  private:
   using Demands = absl::InlinedVector<block::SpaceDemand, 3>;

@@ -28,7 +28,7 @@ void list_damaged_files(const cluster::DamageReport& damage, Findings& findings)
   for (const auto& [id, inode] : findings.inodes) {
     if (inode.record.is_damaged()) {
       files.push_back({findings.get_path(id), Kind::kLostContents});
-    } else if (!inode.lost_ranges.is_empty()) {
+    } else if (!inode.lost_ranges.is_empty() && !fs::is_retained(inode.record)) {
       files.push_back({findings.get_path(id), Kind::kLostRanges, inode.lost_ranges.get_ranges()});
     }
     if (inode.has_lost_versions) files.push_back({findings.get_path(id), Kind::kLostInSnapshot});

@@ -127,6 +127,13 @@ void InodeChecker::add_versions(InodeId id, CheckedInode& inode, const storage::
   inode.has_lost_versions =
       !project_coverage.ids.empty() && project_coverage.ids.front() <= record.snapshot_loss_epoch();
   const auto coverage = fs::SnapshotCoverage::select_for_inode(snapshots_, record);
+  for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping)) {
+    inode.has_lost_versions |=
+        mapping.region() == space::kLostRegion && coverage.covers_live_entry(mapping.birth());
+    if (fs::is_retained(record) && !coverage.covers_live_entry(mapping.birth()) &&
+        findings_.unfinished_inodes.insert(id).second)
+      findings_.add_problem(id, "it is deleted, and has extents that no snapshot contains");
+  }
   for (const fs::Version& version : list_versions(object)) {
     if (const auto mapping = find_version_extent(version)) {
       inode.has_lost_versions |= mapping->region() == space::kLostRegion;
@@ -193,10 +200,15 @@ void InodeChecker::find_damaged_extents(InodeId id, const storage::ObjectInspect
   DamagedExtents damage;
   for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kPreallocation))
     add_file_ranges(mapping, unreadable_bytes, damage.lost_preallocations);
-  for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping))
+  CheckedInode& inode = findings_.inodes.at(id);
+  const auto coverage = fs::SnapshotCoverage::select_for_inode(snapshots_, inode.record);
+  for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping)) {
     add_damaged_ranges(mapping, unreadable_bytes, unprotected_bytes, damage);
+    inode.has_lost_versions |= coverage.covers_live_entry(mapping.birth()) &&
+                               damage.unreadable_ranges.overlaps(fs::Mapping::parse(mapping).range);
+  }
   for (const Range& range : damage.unreadable_ranges.get_ranges()) {
-    findings_.inodes.at(id).lost_ranges.insert(range);
+    inode.lost_ranges.insert(range);
     damage.unprotected_ranges.erase(range);
   }
   if (!damage.unreadable_ranges.is_empty() || !damage.unprotected_ranges.is_empty() ||

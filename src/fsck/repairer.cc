@@ -191,6 +191,7 @@ class Repairer {
       } else {
         log_step("Freeing the overwritten or truncated extents of {}", findings_.get_path(id));
       }
+      if (fs::is_retained(record)) CO_RETURN_IF_ERROR(co_await request_block_map_purge(id));
     }
     co_await node_.get_cleaner().adopt(findings_.unfinished_inodes);
     for (const proto::VersionRegistration& registration : findings_.missing_registrations) {
@@ -200,6 +201,18 @@ class Repairer {
       CO_RETURN_IF_ERROR(co_await fs::send_registry_update(context_, node_.get_inodes(), std::move(request)));
     }
     co_return Status();
+  }
+
+  // Has the cleaner remove the mappings of the deleted inode `id` that no snapshot contains.
+  Task<Status> request_block_map_purge(InodeId id) {
+    CO_ASSIGN_OR_RETURN(fs::LockedInodes locked, co_await owner_.take_over({id}));
+    fs::LockedInode& inode = locked.at(id);
+    if (!fs::is_retained(inode.record)) co_return Status();
+    inode.record.set_is_truncating(true);
+    fs::InodeChange change{
+        .kind = fs::ChangeKind::kRemoval, .cleanup_inodes = {id}, .changes_only_versions = true};
+    change.update(inode);
+    co_return co_await owner_.apply(std::move(change));
   }
 
   Task<Status> repair_space() {
@@ -224,20 +237,29 @@ class Repairer {
           co_await replace_version_ranges(node_, id, version, damage.unreadable_ranges.get_ranges()));
     }
     if (has_changes_) co_return Status();
+    const auto read_extent = [this](space::Extent extent) {
+      return read_for_copy([this, extent] { return context_.extents.read(extent); });
+    };
     for (const auto& [id, version, damage] : findings_.damaged_versions) {
       log_step("Copying {} bytes of {} in a snapshot out of rows that cannot be repaired",
                damage.unprotected_ranges.get_total_length(), findings_.get_path(id));
-      const auto read_extent = [this](space::Extent extent) {
-        return read_for_copy([this, extent] { return context_.extents.read(extent); });
-      };
       CO_RETURN_IF_ERROR(co_await replace_version_ranges(
           node_, id, version, damage.unprotected_ranges.get_ranges(), read_extent));
     }
     for (const auto& [id, damage] : findings_.damaged_extents) {
-      for (const Range& range : damage.unprotected_ranges.get_ranges()) {
-        CO_RETURN_IF_ERROR(co_await (findings_.inodes.at(id).record.is_damaged() ? mark_range_lost(id, range)
-                                                                                 : copy_range(id, range)));
+      const proto::Inode& record = findings_.inodes.at(id).record;
+      const std::vector<Range> ranges = damage.unprotected_ranges.get_ranges();
+      const auto coverage =
+          fs::SnapshotCoverage::select_for_inode(context_.membership.get_view().snapshots, record);
+      if (!record.is_damaged() && !coverage.ids.empty()) {
+        log_step("Copying {} bytes of {} out of rows that cannot be repaired",
+                 damage.unprotected_ranges.get_total_length(), findings_.get_path(id));
+        CO_RETURN_IF_ERROR(co_await copy_shared_ranges(node_, id, ranges, read_extent));
+        continue;
       }
+      for (const Range& range : ranges)
+        CO_RETURN_IF_ERROR(
+            co_await (record.is_damaged() ? mark_range_lost(id, range) : copy_range(id, range)));
     }
     co_return Status();
   }
@@ -254,12 +276,14 @@ class Repairer {
     log_step("Marking bytes [{}, {}) of {} as lost", range.begin, range.end, findings_.get_path(id));
     constexpr size_t kMaxMappingCount = 2048;
     while (!range.is_empty()) {
-      CO_ASSIGN_OR_RETURN(fs::LockedInode inode, co_await owner_.take_over_live(id));
+      // The block map of a deleted inode can be in a snapshot.
+      CO_ASSIGN_OR_RETURN(fs::LockedInodes locked, co_await owner_.take_over({id}));
+      fs::LockedInode& inode = locked.at(id);
       CO_ASSIGN_OR_RETURN(const auto mappings, co_await fs::read_block_map(inode, range, kMaxMappingCount));
       const Range step = mappings.empty() ? range : range.intersect({0, mappings.back().range.end});
       fs::InodeChange change;
       const std::vector<fs::Mapping> lost{fs::make_lost_mapping(step)};
-      CO_RETURN_IF_ERROR(co_await fs::overwrite_block_map(inode, change, lost));
+      CO_RETURN_IF_ERROR(co_await fs::relocate_mappings(inode, change, lost));
       CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
       range.begin = step.end;
     }
@@ -366,8 +390,14 @@ Task<Result<FsckReport>> run_repair(fs::NodeInstance& node, const RepairLog& log
     CO_ASSIGN_OR_RETURN(Findings findings, co_await run_check(context, verified_regions));
     if (findings.report.problems.empty() || pass == kMaxPassCount) co_return std::move(findings.report);
     if (pass == 0 || damage.suspect_epoch != 0) co_await accept_lost_changes(context, log, findings.report);
-    CO_ASSIGN_OR_RETURN(const bool has_changes, co_await Repairer(node, log, findings).repair_first_stage());
-    if (has_changes) {
+    const Result<bool> has_changes = co_await Repairer(node, log, findings).repair_first_stage();
+    if (!has_changes.ok()) {
+      // A catch-up can fill a disk log for a short time.
+      if (!has_error(has_changes, ENOSPC) || !context.metadata_admission.is_exhausted())
+        co_return has_changes.status();
+      CO_RETURN_IF_ERROR(co_await context.metadata_admission.wait_while_exhausted());
+    }
+    if (has_changes.value_or(true)) {
       co_await node.store_all_changes();
     } else if (!findings.regions_with_invalid_sectors.empty() && !std::exchange(has_scrubbed, true)) {
       // What this leaves is on disks that are down, and needs no further repair.

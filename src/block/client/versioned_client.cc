@@ -178,6 +178,15 @@ bool VersionedClient::has_deferred_entries() const {
                              &proto::MetadataUsage::has_deferred_entries);
 }
 
+PageSpace VersionedClient::get_page_space() const {
+  PageSpace space;
+  for (const auto& [disk, usage] : quorum_->get_usage_monitor().get_usages()) {
+    space.free_bytes = std::min(space.free_bytes, usage.free_page_bytes());
+    space.used_bytes = std::max(space.used_bytes, get_total_used_bytes(usage));
+  }
+  return space;
+}
+
 uint32_t VersionedClient::get_set_count() const { return quorum_->get_groups().size(); }
 
 bool VersionedClient::accepts_pages(KeySpace space, uint64_t owner) const {

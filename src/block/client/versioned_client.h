@@ -33,6 +33,7 @@ class VersionedClient final : public VersionedStore {
   bool should_release_reservations() const override;
   bool has_deferred_entries() const override;
   uint64_t get_step_size() const override;
+  PageSpace get_page_space() const override;
   uint32_t get_set_count() const override;
   bool accepts_pages(KeySpace space, uint64_t owner) const override;
 

@@ -4,6 +4,7 @@
 
 #include "fs/client/file_reader.h"
 #include "fs/client/metanode_client.h"
+#include "fs/snapshot/version_space.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -162,6 +163,7 @@ Task<Status> Preallocator::reserve_and_replace(InodeReference inode, Range range
   CO_ASSIGN_OR_RETURN(
       const auto hole_reservation,
       co_await admission_.reserve_for_write(block::MetadataUse::kDeallocation, inode->id, kMaxStepSize));
+  CO_ASSIGN_OR_RETURN(const auto version_space, co_await reserve_for_versions(context_, inode, range));
   const auto reserve_space = [&](uint64_t byte_count, bool allows_overdraft) -> Task<Status> {
     if (byte_count == 0) co_return Status();
     CO_ASSIGN_OR_RETURN(const auto extent,

@@ -27,6 +27,12 @@ class AttributeEditor {
  private:
   // Returns true if the file has become shorter.
   Task<Result<bool>> commit_attributes(InodeId id, AttributeChanges changes, Credentials caller);
+  // One attempt of commit_attributes, and one of set_extended_attribute.
+  Task<Result<bool>> try_commit_attributes(InodeId id, const AttributeChanges& changes,
+                                           const Credentials& caller, GrowthReservation& growth);
+  Task<Status> try_set_extended_attribute(InodeId id, const std::string& name,
+                                          const std::optional<std::string>& value, ExtendedAttributeMode mode,
+                                          const Credentials& caller, GrowthReservation& growth);
   // Stores the size and the time of this node's dirty writes in `inode`, so that their flush or replay
   // changes neither. Returns the sequence of the last one, or 0. The caller has pinned the whole file for
   // writing.

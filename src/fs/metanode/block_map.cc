@@ -45,9 +45,9 @@ void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<M
   change.update(inode);
 }
 
-// Replaces the stored mappings `old_mappings` by what remains of them under `mappings`.
-void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_mappings,
-                      std::vector<Mapping> mappings) {
+// Replaces the stored mappings `old_mappings` by what remains of them under `mappings`. Returns the rest.
+std::vector<Mapping> exchange_mappings(LockedInode& inode, InodeChange& change, MappingSet old_mappings,
+                                       std::vector<Mapping> mappings) {
   for (const Mapping& old : old_mappings.get_mappings()) {
     change.transaction.erase(*inode.object, make_mapping_key(old.range.end));
     inode.record.set_allocated_bytes(inode.record.allocated_bytes() - old.range.get_length());
@@ -59,6 +59,13 @@ void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_ma
   std::vector<Mapping> displaced;
   for (Mapping& mapping : mappings) old_mappings.overwrite(std::move(mapping), &displaced);
   store_mappings(inode, change, old_mappings.get_mappings());
+  return displaced;
+}
+
+// Like exchange_mappings, but turns the rest into versions and pending frees.
+void replace_mappings(LockedInode& inode, InodeChange& change, MappingSet old_mappings,
+                      std::vector<Mapping> mappings) {
+  auto displaced = exchange_mappings(inode, change, std::move(old_mappings), std::move(mappings));
   preserve_mappings(inode, change, displaced);
   add_pending_frees(inode, change, displaced);
 }
@@ -94,7 +101,36 @@ void add_ended_preallocations(const std::vector<Mapping>& mappings, std::vector<
   }
 }
 
+// Removes a bounded number of the preallocations from `offset`. Returns true if some may remain.
+Task<Result<bool>> remove_preallocations(LockedInode& inode, InodeChange& change, uint64_t offset) {
+  if (inode.record.preallocated_bytes() == 0) co_return false;
+  const size_t step_count = get_removal_step_count(inode);
+  CO_ASSIGN_OR_RETURN(
+      const auto preallocations,
+      co_await read_block_map(inode, {offset, kInfinity}, step_count, KeyPrefix::kPreallocation));
+  const bool is_last_step = preallocations.size() < step_count;
+  const Range step{offset, is_last_step ? kInfinity : preallocations.back().range.end};
+  CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, {{.range = step}}));
+  co_return !is_last_step;
+}
+
 }  // namespace
+
+size_t get_removal_step_count(const LockedInode& inode) {
+  // The erasure and the pending free of one mapping.
+  constexpr uint64_t kLoggedRemovalSize = 40;
+  constexpr uint64_t kMinStepCount = 4;
+  // A version is logged with its inline data.
+  if (!inode.snapshots.ids.empty() && !inode.record.is_deleted())
+    return std::clamp<uint64_t>(inode.max_step_bytes / kMaxInlineEntrySize, kMinStepCount, 128);
+  return std::clamp<uint64_t>(inode.max_step_bytes / kLoggedRemovalSize, kMinStepCount, 2048);
+}
+
+size_t get_free_step_count(const LockedInode& inode) {
+  // A free can split a live range of the region table, which grows before the entry is erased.
+  constexpr uint64_t kRegionTableBytesPerFree = 16;
+  return std::clamp<uint64_t>(inode.max_step_bytes / (kMaxFreesPerEntry * kRegionTableBytesPerFree), 1, 64);
+}
 
 std::vector<Range> merge_ranges(const std::vector<Mapping>& mappings) {
   RangeSet ranges;
@@ -191,6 +227,30 @@ Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::v
   co_return Status();
 }
 
+Task<Status> relocate_mappings(LockedInode& inode, InodeChange& change,
+                               const std::vector<Mapping>& mappings) {
+  if (inode.record.preallocated_bytes() > 0) {
+    std::vector<Mapping> preallocations;
+    add_ended_preallocations(mappings, preallocations);
+    CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, preallocations));
+  }
+  CO_ASSIGN_OR_RETURN(auto old, co_await read_overlapping_entries(inode, merge_ranges(mappings), SIZE_MAX,
+                                                                  KeyPrefix::kMapping));
+  std::vector<Mapping> parts;
+  for (const Mapping& mapping : mappings) {
+    std::map<Epoch, RangeSet> ranges_by_birth;
+    for (const Mapping& stored : old.entries.get_mappings(mapping.range))
+      ranges_by_birth[stored.birth].insert(stored.range);
+    for (const auto& [birth, ranges] : ranges_by_birth) {
+      for (const Range& range : ranges.get_ranges())
+        parts.emplace_back(mapping.get_slice(range)).birth = birth;
+    }
+  }
+  add_pending_frees(inode, change,
+                    exchange_mappings(inode, change, std::move(old.entries), std::move(parts)));
+  co_return Status();
+}
+
 Task<Result<bool>> remove_overwritten_entries(LockedInode& inode, InodeChange& change,
                                               const std::vector<Mapping>& mappings,
                                               std::vector<Mapping> preallocations) {
@@ -229,21 +289,28 @@ Task<Status> continue_truncation(LockedInode& inode, InodeChange& change) {
   const size_t step_count = get_removal_step_count(inode);
   const Range removed{inode.record.size(), kInfinity};
   CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, removed, step_count));
-  bool has_remainder = overlapping.size() == step_count;
-  if (inode.record.preallocated_bytes() > 0) {
-    CO_ASSIGN_OR_RETURN(const auto preallocations,
-                        co_await read_block_map(inode, removed, step_count, KeyPrefix::kPreallocation));
-    const bool is_last_step = preallocations.size() < step_count;
-    const Range step{removed.begin, is_last_step ? kInfinity : preallocations.back().range.end};
-    CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, {{.range = step}}));
-    has_remainder |= !is_last_step;
-  }
-  inode.record.set_is_truncating(has_remainder);
+  CO_ASSIGN_OR_RETURN(const bool has_preallocations,
+                      co_await remove_preallocations(inode, change, removed.begin));
+  inode.record.set_is_truncating(overlapping.size() == step_count || has_preallocations);
   if (inode.record.is_truncating()) change.cleanup_inodes.insert(inode.get_id());
   MappingSet old_mappings;
   for (Mapping& old : overlapping) old_mappings.overwrite(std::move(old));
   replace_mappings(inode, change, std::move(old_mappings), {{.range = removed}});
   co_return Status();
+}
+
+Task<Result<uint64_t>> remove_uncovered_mappings(LockedInode& inode, InodeChange& change, uint64_t offset) {
+  const size_t step_count = get_removal_step_count(inode);
+  CO_ASSIGN_OR_RETURN(auto mappings, co_await read_block_map(inode, {offset, kInfinity}, step_count));
+  CO_ASSIGN_OR_RETURN(const bool has_preallocations, co_await remove_preallocations(inode, change, 0));
+  if (!mappings.empty()) offset = mappings.back().range.end;
+  inode.record.set_is_truncating(mappings.size() == step_count || has_preallocations);
+  MappingSet uncovered;
+  for (Mapping& mapping : mappings) {
+    if (!inode.snapshots.covers_live_entry(mapping.birth)) uncovered.overwrite(std::move(mapping));
+  }
+  replace_mappings(inode, change, std::move(uncovered), {{.range = kWholeRange}});
+  co_return inode.record.is_truncating() ? offset : kInfinity;
 }
 
 }  // namespace gyrefs::fs

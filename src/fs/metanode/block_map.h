@@ -10,11 +10,10 @@
 // edits.
 namespace gyrefs::fs {
 
-// Returns how many stored entries one step of a large change removes. A version is logged with its inline
-// data.
-inline size_t get_removal_step_count(const LockedInode& inode) {
-  return inode.snapshots.ids.empty() ? 2048 : 128;
-}
+// Returns how many stored entries one step of a large change removes.
+size_t get_removal_step_count(const LockedInode& inode);
+// Returns how many entries with pending frees one step frees and erases.
+size_t get_free_step_count(const LockedInode& inode);
 
 // The stored entries of a few ranges.
 struct OverlappingEntries {
@@ -45,6 +44,9 @@ Task<> prefetch_block_map(const LockedInode& inode, uint64_t offset,
 // would replace more than `max_count` stored entries of one kind. `change` and `inode` are then unusable.
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
                                  std::vector<Mapping> preallocations = {}, size_t max_count = SIZE_MAX);
+// Gives the stored bytes in the ranges of the disjoint `mappings` those new locations. The bytes keep their
+// births, so the file and its snapshots still share one copy. The old extents become pending frees.
+Task<Status> relocate_mappings(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings);
 // Removes a bounded number of the stored entries that overwrite_block_map would replace. Returns true if none
 // remain.
 Task<Result<bool>> remove_overwritten_entries(LockedInode& inode, InodeChange& change,
@@ -59,5 +61,9 @@ void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vecto
 // Removes a bounded number of the mappings and preallocations beyond the size, and sets is_truncating if some
 // remain.
 Task<Status> continue_truncation(LockedInode& inode, InodeChange& change);
+// For a deleted inode. Removes a bounded number of its preallocations, and of its mappings from `offset` that
+// no snapshot contains. Returns the offset for the next step, and sets is_truncating unless that is
+// kInfinity.
+Task<Result<uint64_t>> remove_uncovered_mappings(LockedInode& inode, InodeChange& change, uint64_t offset);
 
 }  // namespace gyrefs::fs

@@ -17,7 +17,6 @@ constexpr Duration kFreeDelay = 50ms;
 // An unlinked inode lives at least this long, so that an open whose lookup preceded the unlink succeeds.
 constexpr Duration kDeletionDelay = 500ms;
 constexpr int kMaxCleanupFailureCount = 8;
-constexpr size_t kDrainStepEntryCount = 64;
 constexpr size_t kFreeStepMappingCount = 4096;
 // The extents of a deleted file are collected over twice as many steps each time, up to this count. Those of
 // interleaved writers then merge into whole regions.
@@ -114,40 +113,59 @@ Task<Status> Cleaner::delete_inode(InodeId id) {
     co_return Status();
   inode.record.set_is_deleted(true);
   // The running job frees the extents, and the id is in the cleanup set already.
-  InodeChange change;
+  InodeChange change{.kind = ChangeKind::kCommitted};
   change.update(inode);
-  // The object outlasts the deletion, and keeps only the extents that a snapshot contains.
-  if (inode.is_in_snapshot()) {
-    inode.record.set_size(0);
-    CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
-  }
+  // The object outlasts the deletion, and keeps only the mappings that a snapshot contains. They stay in the
+  // block map, because versions would take more space.
+  if (inode.is_in_snapshot()) CO_RETURN_IF_ERROR(co_await remove_uncovered_mappings(inode, change, 0));
   co_return co_await owner_.commit(std::move(change), inode);
 }
 
-// Only reads the block map, which is removed with the object. After an interruption the next attempt starts
-// again at offset 0, because freeing an extent twice is harmless.
+// Only reads the block map, which is removed with the object, unless space is short. After an interruption
+// the next attempt starts again at the first entry, because freeing an extent twice is harmless.
 Task<Status> Cleaner::free_block_map(InodeId id, KeyPrefix prefix) {
   space::ExtentSet extents;
   uint64_t step_count = 0;
   for (std::string begin = make_key(prefix);;) {
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
     if (!inode.object->exists()) co_return Status();
+    // Each free can split a live range of the region table. If that might not fit, each step erases the
+    // entries that it frees.
+    const block::PageSpace space = context_.blocks.get_page_space();
+    const bool erases_entries = (inode.is_space_short() || space.free_bytes / 2 < space.used_bytes) &&
+                                GYREFS_GUARD(deletion_step_erasure);
+    if (erases_entries) {
+      begin = make_key(prefix);
+      extents = {};
+    }
+    const size_t max_count = erases_entries ? get_removal_step_count(inode) : kFreeStepMappingCount;
     CO_ASSIGN_OR_RETURN(const auto entries,
-                        co_await inode.object->scan(begin, make_end_key(prefix), kFreeStepMappingCount));
+                        co_await inode.object->scan(begin, make_end_key(prefix), max_count));
     inode = {};
     for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
       if (message.has_region()) extents.insert(Mapping::parse(message).get_extent());
     }
-    const bool is_last_step = entries.size() < kFreeStepMappingCount;
+    const bool is_last_step = entries.size() < max_count;
     ++step_count;
-    if (is_last_step || std::has_single_bit(step_count) || step_count % kMaxStepsPerFree == 0) {
+    if (is_last_step || erases_entries || std::has_single_bit(step_count) ||
+        step_count % kMaxStepsPerFree == 0) {
       co_await context_.extents.free(extents.take_extents());
     }
     context_.metrics.get_counter("freed_mapping_count") += entries.size();
     if (is_last_step) co_return Status();
+    if (erases_entries) CO_RETURN_IF_ERROR(co_await erase_entries(id, entries));
     begin = entries.back().key + '\0';
   }
+}
+
+Task<Status> Cleaner::erase_entries(InodeId id, const std::vector<storage::ObjectEntry>& entries) {
+  co_await owner_.wait_for_log_space();
+  CO_ASSIGN_OR_RETURN(const LockedInode inode, co_await owner_.lock(id));
+  if (!inode.object->exists()) co_return Status();
+  InodeChange change{.kind = ChangeKind::kRemoval};
+  for (const storage::ObjectEntry& entry : entries) change.transaction.erase(*inode.object, entry.key);
+  co_return co_await owner_.apply(std::move(change));
 }
 
 Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
@@ -155,31 +173,27 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
   bool is_block_map_freed = false;
   bool needs_purge = true;
   while (true) {
+    if (!entries.empty()) CO_RETURN_IF_ERROR(co_await erase_entries(id, entries));
+    entries.clear();
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id));
     const bool exists = inode.object->exists();
-    if (exists && !entries.empty()) {
-      InodeChange change;
-      for (const storage::ObjectEntry& entry : entries) change.transaction.erase(*inode.object, entry.key);
-      CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
-    }
-    entries.clear();
     if (std::exchange(needs_purge, false) && inode.record.has_versions()) {
       inode = {};
       CO_RETURN_IF_ERROR(co_await purge_versions(context_, owner_, id));
       continue;
     }
     if (exists) {
-      CO_ASSIGN_OR_RETURN(
-          entries, co_await inode.object->scan(make_key(KeyPrefix::kPendingFrees),
-                                               make_end_key(KeyPrefix::kPendingFrees), kDrainStepEntryCount));
+      CO_ASSIGN_OR_RETURN(entries, co_await inode.object->scan(make_key(KeyPrefix::kPendingFrees),
+                                                               make_end_key(KeyPrefix::kPendingFrees),
+                                                               get_free_step_count(inode)));
     }
     proto::DrainFreesReply reply;
     reply.set_is_orphan(inode.is_live() && inode.record.link_count() == 0);
     const bool needs_block_map_free =
         inode.record.is_deleted() && !is_retained(inode.record) && !is_block_map_freed;
     if (entries.empty() && is_block_map_freed && exists) {
-      InodeChange change;
+      InodeChange change{.kind = ChangeKind::kRemoval};
       change.transaction.remove(*inode.object);
       CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
     }

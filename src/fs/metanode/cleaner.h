@@ -37,6 +37,7 @@ class Cleaner {
   Task<Status> delete_inode(InodeId id);
   // Frees the extents of an inode whose deletion is durable.
   Task<Status> free_block_map(InodeId id, KeyPrefix prefix);
+  Task<Status> erase_entries(InodeId id, const std::vector<storage::ObjectEntry>& entries);
 
   NodeContext context_;
   InodeCache& inodes_;

@@ -205,14 +205,56 @@ Task<Status> Compactor::move_runs(Job& job) {
   job.removed_size -= unpacked.get_total_length();
   if (!reservation.ok()) co_return reservation.status();
 
+  co_return co_await log_extents(job.id, packed,
+                                 [&](uint64_t sequence) { return replace_runs(job, packed, sequence); });
+}
+
+Task<Result<bool>> Compactor::store_runs(InodeId id, std::vector<Mapping> runs, ExtentEditor edit) {
+  co_await log_.wait_for_space();
+  const auto reservation = co_await context_.metadata_admission.reserve_for_write(
+      block::MetadataUse::kCompaction, id, 3 * runs.size() * kMaxMappingSize);
+  if (!reservation.ok()) co_return false;
+  const auto find_preallocated_ranges = []() -> Task<RangeSet> { co_return RangeSet(); };
+  const std::vector<Mapping> packed =
+      co_await packer_.pack_runs(std::move(runs), find_preallocated_ranges, /*allows_padding=*/true);
+  if (packed.empty()) co_return false;
+  const auto commit = [&](uint64_t sequence) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await owner_.take_over({id}));
+    LockedInode& inode = locked.at(id);
+    InodeChange change{.kind = ChangeKind::kCommitted};
+    CO_RETURN_IF_ERROR(co_await record_compaction(inode, change, sequence));
+    CO_RETURN_IF_ERROR(co_await edit(inode, change, packed));
+    co_return co_await owner_.commit(std::move(change), inode);
+  };
+  CO_RETURN_IF_ERROR(co_await log_extents(id, packed, std::ref(commit)));
+  co_return true;
+}
+
+Task<Status> Compactor::log_extents(InodeId id, const std::vector<Mapping>& packed,
+                                    std::function<Task<Status>(uint64_t)> commit) {
+  proto::WriteRecord record;
+  serialize_mappings(packed, *record.mutable_mappings());
   record.set_kind(proto::WriteRecord::COMPACTION);
-  record.set_inode(job.id);
+  record.set_inode(id);
   record.set_sequence(log_.get_next_position());
   co_await log_.append(record);
-  const Status status = co_await replace_runs(job, packed, record.sequence());
-  if (!status.ok()) co_await context_.extents.free(std::move(extents));
+  const Status status = co_await commit(record.sequence());
+  if (!status.ok()) {
+    std::vector<space::Extent> extents;
+    collect_extents(record.mappings(), extents);
+    co_await context_.extents.free(std::move(extents));
+  }
   log_.retire(record.sequence());
   co_return status;
+}
+
+Task<Status> Compactor::record_compaction(LockedInode& inode, InodeChange& change, uint64_t sequence) {
+  const Incarnation incarnation = context_.membership.get_incarnation();
+  CO_ASSIGN_OR_RETURN(proto::SenderState sender,
+                      co_await load_sender_state(context_, inode, change, incarnation));
+  sender.set_compaction_sequence(sequence);
+  store_sender_state(inode, change, incarnation, sender);
+  co_return Status();
 }
 
 // Changes nothing if it fails.
@@ -231,13 +273,9 @@ Task<Status> Compactor::replace_runs(const Job& job, const std::vector<Mapping>&
       outdated.erase(range, &replacements);
     }
   }
-  InodeChange change;
-  const Incarnation incarnation = context_.membership.get_incarnation();
-  CO_ASSIGN_OR_RETURN(proto::SenderState sender,
-                      co_await load_sender_state(context_, inode, change, incarnation));
-  sender.set_compaction_sequence(sequence);
-  store_sender_state(inode, change, incarnation, sender);
-  CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, std::move(replacements)));
+  InodeChange change{.kind = ChangeKind::kCommitted};
+  CO_RETURN_IF_ERROR(co_await record_compaction(inode, change, sequence));
+  CO_RETURN_IF_ERROR(co_await relocate_mappings(inode, change, replacements));
   add_pending_frees(inode, change, outdated.get_mappings());
   context_.count_event("inline_compaction_count");
   co_return co_await owner_.commit(std::move(change), inode);

@@ -30,6 +30,12 @@ class Compactor {
   // For a handover: moves the whole backlog, as far as there is space, and then stops for good.
   Task<> drain_backlog();
 
+  // Adds the extent mappings, which are in ascending order, to the change of the locked inode.
+  using ExtentEditor = std::function<Task<Status>(LockedInode&, InodeChange&, std::vector<Mapping>)>;
+  // For fsck. Writes the ascending inline `runs` to extents, and commits the change of `edit` to `id`.
+  // Returns false, and changes nothing, if there is no space for the extents.
+  Task<Result<bool>> store_runs(InodeId id, std::vector<Mapping> runs, ExtentEditor edit);
+
   bool is_idle() const { return tasks_.is_empty(); }
 
  private:
@@ -53,6 +59,12 @@ class Compactor {
   Task<Result<LockedInode>> lock_inode(const Job& job);
   Task<Status> load_runs(Job& job);
   Task<Status> move_runs(Job& job);
+  // Logs the extents of `packed`, and awaits `commit` with the sequence of that record. If that fails, it has
+  // changed nothing, and the extents are freed.
+  Task<Status> log_extents(InodeId id, const std::vector<Mapping>& packed,
+                           std::function<Task<Status>(uint64_t)> commit);
+  // Adds to `change` that it applies the record `sequence` of log_extents.
+  Task<Status> record_compaction(LockedInode& inode, InodeChange& change, uint64_t sequence);
   Task<Status> replace_runs(const Job& job, const std::vector<Mapping>& packed, uint64_t sequence);
 
   NodeContext context_;

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "base/invariant.h"
-#include "fs/metanode/block_map.h"
 #include "fs/quota/charge.h"
 #include "fs/snapshot/version_writer.h"
 
@@ -80,7 +79,9 @@ Task<Result<LockedInodes>> InodeOwner::take_over(std::set<InodeId> ids, InodeId 
   }
   if (new_id != 0) {
     Slot& slot = slots_[new_id];
-    created.object = slot.object = objects_.open_new(new_id);
+    // An earlier attempt of the creation may have opened it.
+    if (slot.object == nullptr) slot.object = objects_.open_new(new_id);
+    created.object = slot.object;
     created.activity = &slot.activity;
     created.snapshots.epoch = context_.membership.get_view().snapshots.epoch;
     // No node has had the inode open, so there is nothing to rebuild.
@@ -123,9 +124,16 @@ Task<Status> InodeOwner::apply(InodeChange change) {
                  .is_empty());
     if (!change.changes_only_versions) preserve_header(*inode, change);
     update_charge(inode->object->get_header(), inode->record, change.transaction.get_usage_changes());
-    change.transaction.set_header(*inode->object, serialize_inode(inode->record));
-    inode->activity->last_change = context_.runtime.get_time();
+    std::string header = serialize_inode(inode->record);
+    // A creation has reserved the first header together with its name.
+    const size_t old_size = inode->object->exists() ? inode->object->get_header().size() : header.size();
+    if (change.kind != ChangeKind::kRemoval && header.size() > old_size)
+      change.growth[id] += header.size() - old_size;
+    change.transaction.set_header(*inode->object, std::move(header));
   }
+  CO_RETURN_IF_ERROR(admit_growth(change));
+  for (const auto& [id, inode] : change.updated_inodes)
+    inode->activity->last_change = context_.runtime.get_time();
   if (change.version_count > 0) context_.metrics.get_counter("stored_version_count") += change.version_count;
   for (const InodeId id : change.cleanup_inodes) {
     change.transaction.request_cleanup(id);
@@ -176,24 +184,25 @@ Task<Status> InodeOwner::lock_object(LockedInode& inode) {
   if (view.epoch < get_snapshot_epoch(inode.record) && GYREFS_GUARD(snapshot_epoch_wait))
     co_await context_.membership.wait_for_epoch(get_snapshot_epoch(inode.record));
   inode.snapshots = SnapshotCoverage::select_for_inode(view.snapshots, inode.record);
+  inode.max_step_bytes = context_.blocks.is_congested() ? context_.blocks.get_step_size() : kInfinity;
   inode.activity->is_regular_file = S_ISREG(inode.record.mode());
   co_return Status();
 }
 
 // Locks the inode, after salvaging it, creating it if it is the root of a new file system, and finishing its
-// truncation.
+// truncation. The block map of a deleted inode is left to the cleaner.
 Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
   while (true) {
     const bool is_header_valid = (co_await lock_object(inode)).ok();
-    InodeChange change;
+    InodeChange change{.kind = ChangeKind::kCommitted};
     if (!is_header_valid || !inode.object->get_lost_keys().empty() ||
         (inode.object->has_unreadable_page() && inode.object->exists())) {
       co_await add_salvage(inode, change);
     } else if (inode.get_id() == kRootInode && !inode.object->exists()) {
       inode.record = make_root_record(context_.runtime.get_wall_time());
       change.update(inode);
-    } else if (inode.record.is_truncating()) {
-      if (!(co_await continue_truncation(inode, change)).ok()) co_await add_salvage(inode, change);
+    } else if (inode.record.is_truncating() && !inode.record.is_deleted()) {
+      CO_RETURN_IF_ERROR(co_await run_truncation_step(inode));
     } else {
       if (inode.record.is_salvaged() && !is_retained(inode.record)) start_damage_report(inode.get_id());
       co_return Status();

@@ -6,6 +6,7 @@
 
 #include "fs/client/inode_cache.h"
 #include "fs/inode_format.h"
+#include "fs/metanode/growth_reservation.h"
 #include "fs/metanode/role_policy.h"
 #include "fs/metanode/size_state.h"
 #include "fs/snapshot/snapshot_coverage.h"
@@ -28,6 +29,7 @@ struct LockedInode {
   Attributes get_attributes() const { return make_attributes(get_id(), record); }
   bool is_live() const { return object->exists() && !record.is_deleted(); }
   bool is_in_snapshot() const { return record.has_versions() || snapshots.covers_live_entry(record.birth()); }
+  bool is_space_short() const { return max_step_bytes != kInfinity; }
   // Returns true once the state at the time of the lock is durable.
   bool is_locked_state_durable() const { return object->is_durable(locked_position); }
   const std::shared_ptr<SizeState>& get_size_state() const {
@@ -57,15 +59,34 @@ struct LockedInode {
   storage::LogPosition locked_position = 0;
   // Fixed while the inode is locked.
   SnapshotCoverage snapshots;
+  // While a metadata area is congested, the most bytes that one step of a removal may log.
+  uint64_t max_step_bytes = kInfinity;
 };
 
 using LockedInodes = std::map<InodeId, LockedInode>;
+
+// Decides whether InodeOwner::apply can refuse a change for lack of metadata space.
+enum class ChangeKind : uint8_t {
+  // Its versions and the growth of its headers need space.
+  kRefusable,
+  // A truncation that frees nothing. Its header can grow until MetadataAdmission::is_exhausted.
+  kTruncation,
+  // It removes more than it adds to the headers, so only its versions need space.
+  kRemoval,
+  // It belongs to a call that has reserved its space and can no longer fail, or no call can skip it.
+  kCommitted,
+};
 
 // One atomic change of locked inodes.
 struct InodeChange {
   // Stores the inode's record as it is at the commit.
   void update(LockedInode& inode) { updated_inodes[inode.get_id()] = &inode; }
 
+  ChangeKind kind = ChangeKind::kRefusable;
+  // Without one, the change can grow until MetadataAdmission::is_exhausted.
+  GrowthReservation* reservation = nullptr;
+  // The versions with their registrations. InodeOwner::apply adds the growth of the headers.
+  ObjectGrowth growth;
   storage::Transaction transaction;
   std::map<InodeId, LockedInode*> updated_inodes;
   // Inodes that the change leaves with pending frees, or without a link.
@@ -106,12 +127,18 @@ class InodeOwner {
 
   // Called without a lock, before a change.
   Task<> wait_for_log_space() { return objects_.wait_for_space(); }
-  // Applies `change` in memory. The inodes stay locked.
+  // Applies `change` in memory. The inodes stay locked. Fails with ENOSPC, and changes nothing, if the growth
+  // of the change is not admitted (I11). LockedInode::record is then unusable.
   Task<Status> apply(InodeChange change);
   // Unlocks `inode`, and waits until what was read from it or applied to it is durable (I4).
   static Task<> unlock_durably(LockedInode& inode);
   // Applies `change` to `inode` alone, and unlocks it durably.
   Task<Status> commit(InodeChange change, LockedInode& inode);
+
+  // Precedes each step of a removal that adds pending frees, which are larger than the mappings that they
+  // replace. If space is short and `inode` has pending frees, frees some, unlocks `inode`, and returns true.
+  // The caller then locks it again, and repeats this call.
+  Task<Result<bool>> free_earlier_steps(LockedInode& inode);
 
   // Damage. Each lock first salvages an inode whose object has lost blocks (docs/internals/damage.md).
 
@@ -149,6 +176,9 @@ class InodeOwner {
   Task<Status> open(LockedInode& inode);
   Task<Status> lock_object(LockedInode& inode);
   Task<Status> lock_consistent(LockedInode& inode);
+  Status admit_growth(InodeChange& change) const;
+  // May unlock `inode`.
+  Task<Status> run_truncation_step(LockedInode& inode);
   Task<> add_salvage(LockedInode& inode, InodeChange& change);
   void start_damage_report(InodeId id);
 

@@ -51,7 +51,7 @@ Task<Status> InodeOwner::salvage_inode(InodeId id) {
     CO_RETURN_IF_ERROR(co_await take_over({id}));
   CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock(id));
   if (!inode.object->exists()) co_return Status();
-  InodeChange change;
+  InodeChange change{.kind = ChangeKind::kCommitted};
   co_await add_salvage(inode, change);
   co_return co_await commit(std::move(change), inode);
 }
@@ -67,7 +67,7 @@ Task<Status> InodeOwner::restore_inode(InodeId id, uint32_t type, InodeId direct
   record = make_placeholder_record(type);
   if (S_ISDIR(type)) record.set_parent(directory);
   start_new_generation(record, context_.runtime.get_wall_time());
-  InodeChange change;
+  InodeChange change{.kind = ChangeKind::kCommitted};
   change.update(inode);
   co_return co_await commit(std::move(change), inode);
 }

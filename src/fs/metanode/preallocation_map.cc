@@ -1,6 +1,7 @@
 #include "fs/metanode/preallocation_map.h"
 
 #include "base/range_set.h"
+#include "fs/snapshot/version_writer.h"
 
 namespace gyrefs::fs {
 
@@ -39,11 +40,19 @@ Task<Result<proto::GetAllocationReply>> find_unallocated_ranges(const LockedInod
   proto::GetAllocationReply reply;
   RangeSet allocated;
   RangeSet preallocated;
+  std::vector<Mapping> stored_mappings;
   for (const KeyPrefix prefix : {KeyPrefix::kPreallocation, KeyPrefix::kMapping}) {
-    CO_ASSIGN_OR_RETURN(const auto mappings, co_await read_block_map(inode, range, kMaxEntryCount, prefix));
+    CO_ASSIGN_OR_RETURN(auto mappings, co_await read_block_map(inode, range, kMaxEntryCount, prefix));
     if (mappings.size() == kMaxEntryCount) range.end = std::min(range.end, mappings.back().range.end);
     for (const Mapping& mapping : mappings) allocated.insert(mapping.range);
     if (prefix == KeyPrefix::kPreallocation) preallocated = allocated;
+    if (prefix == KeyPrefix::kMapping) stored_mappings = std::move(mappings);
+  }
+  if (request.estimates_versions()) {
+    reply.set_mapping_version_bytes(estimate_mapping_versions(inode, stored_mappings));
+    reply.set_header_version_bytes(estimate_header_version(inode));
+    reply.set_end(range.end);
+    co_return reply;
   }
   std::vector<Range> gaps = allocated.get_gaps(range);
   if (gaps.size() > kMaxUnallocatedRangeCount) {

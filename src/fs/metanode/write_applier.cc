@@ -49,7 +49,11 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
   for (auto update = batch.begin();;) {
     co_await owner_.wait_for_log_space();
     CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_for_batch(owner_, id));
-    InodeChange change;
+    if (has_excess_entries) {
+      CO_ASSIGN_OR_RETURN(const bool has_freed, co_await owner_.free_earlier_steps(inode));
+      if (has_freed) continue;
+    }
+    InodeChange change{.kind = ChangeKind::kCommitted};
     MergedUpdates merged;
     const auto first_update = update;
     for (; update != batch.end() && merged.byte_count <= max_byte_count; ++update) {
@@ -61,7 +65,7 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
     }
     if (has_excess_entries) {
       update = first_update;
-      change = {};
+      change = {.kind = ChangeKind::kCommitted};
       CO_ASSIGN_OR_RETURN(const bool is_complete,
                           co_await remove_overwritten_entries(inode, change, merged.mappings,
                                                               std::move(merged.preallocations)));

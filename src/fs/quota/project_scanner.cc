@@ -56,21 +56,26 @@ Task<Status> ProjectScanner::remove_project() {
 
 Task<Status> ProjectScanner::assign_project(InodeId project) {
   project_ = project;
-  {
-    CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner_.take_over_live(root_));
-    if (root.record.project() != 0 && root.record.project() != root_)
-      co_return make_nesting_error("the directory");
-    CO_RETURN_IF_ERROR(check_no_snapshots(context_, root_));
-    root.record.set_project(project);
-    root.record.set_is_project_pending(true);
-    InodeChange change;
-    change.update(root);
-    CO_RETURN_IF_ERROR(co_await owner_.commit(std::move(change), root));
-  }
+  CO_RETURN_IF_ERROR(
+      co_await run_with_reservation(context_, std::bind_front(&ProjectScanner::assign_root, this)));
   CO_RETURN_IF_ERROR(co_await walk_until_links_are_complete(&ProjectScanner::assign_entries));
-  for (; !directories_.empty(); directories_.pop_back())
-    CO_RETURN_IF_ERROR(co_await finish_directory(directories_.back().id));
+  for (; !directories_.empty(); directories_.pop_back()) {
+    CO_RETURN_IF_ERROR(co_await run_with_reservation(
+        context_, std::bind_front(&ProjectScanner::finish_directory, this, directories_.back().id)));
+  }
   co_return Status();
+}
+
+Task<Status> ProjectScanner::assign_root(GrowthReservation& reservation) {
+  CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner_.take_over_live(root_));
+  if (root.record.project() != 0 && root.record.project() != root_)
+    co_return make_nesting_error("the directory");
+  CO_RETURN_IF_ERROR(check_no_snapshots(context_, root_));
+  root.record.set_project(project_);
+  root.record.set_is_project_pending(true);
+  InodeChange change{.reservation = &reservation};
+  change.update(root);
+  co_return co_await owner_.commit(std::move(change), root);
 }
 
 Task<Status> ProjectScanner::walk_until_links_are_complete(Visitor visit) {
@@ -123,6 +128,23 @@ Task<Status> ProjectScanner::check_entries(const Directory& directory, const Ent
 }
 
 Task<Status> ProjectScanner::assign_entries(const Directory& directory, const Entries& entries) {
+  std::set<InodeId> linked_ids;
+  const size_t directory_count = directories_.size();
+  CO_RETURN_IF_ERROR(co_await run_with_reservation(context_, [&](GrowthReservation& reservation) {
+    directories_.resize(directory_count);
+    linked_ids.clear();
+    return try_assign_entries(directory, entries, linked_ids, reservation);
+  }));
+  for (const InodeId id : linked_ids) {
+    CO_RETURN_IF_ERROR(co_await run_with_reservation(
+        context_, std::bind_front(&ProjectScanner::assign_linked_file, this, id)));
+  }
+  co_return Status();
+}
+
+Task<Status> ProjectScanner::try_assign_entries(const Directory& directory, const Entries& entries,
+                                                std::set<InodeId>& linked_ids,
+                                                GrowthReservation& reservation) {
   std::set<InodeId> ids{directory.id};
   std::vector<Task<>> prefetches;
   for (const DirectoryEntry& entry : entries) {
@@ -131,8 +153,7 @@ Task<Status> ProjectScanner::assign_entries(const Directory& directory, const En
   co_await run_all(context_.runtime, std::move(prefetches));
   CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await owner_.take_over(std::move(ids)));
   CO_RETURN_IF_ERROR(check_directory(locked.at(directory.id)));
-  InodeChange change;
-  std::set<InodeId> linked_ids;
+  InodeChange change{.reservation = &reservation};
   for (const DirectoryEntry& entry : entries) {
     LockedInode& inode = locked.at(entry.inode);
     CO_ASSIGN_OR_RETURN(const bool is_linked,
@@ -156,10 +177,7 @@ Task<Status> ProjectScanner::assign_entries(const Directory& directory, const En
     record.set_project(project_);
     change.update(inode);
   }
-  CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
-  locked.clear();
-  for (const InodeId id : linked_ids) CO_RETURN_IF_ERROR(co_await assign_linked_file(id));
-  co_return Status();
+  co_return co_await owner_.apply(std::move(change));
 }
 
 bool ProjectScanner::add_link(const Directory& directory, const DirectoryEntry& entry, uint32_t link_count) {
@@ -169,7 +187,7 @@ bool ProjectScanner::add_link(const Directory& directory, const DirectoryEntry& 
   return file.links.size() >= link_count;
 }
 
-Task<Status> ProjectScanner::assign_linked_file(InodeId id) {
+Task<Status> ProjectScanner::assign_linked_file(InodeId id, GrowthReservation& reservation) {
   const std::set<Link>& links = linked_files_.at(id).links;
   std::set<InodeId> ids{id};
   for (const auto& [directory, name] : links) ids.insert(directory);
@@ -182,21 +200,23 @@ Task<Status> ProjectScanner::assign_linked_file(InodeId id) {
   }
   LockedInode& file = locked.at(id);
   if (file.is_live() && file.record.link_count() != link_count) co_return Status();
+  if (file.is_live()) {
+    file.record.set_project(project_);
+    InodeChange change{.reservation = &reservation};
+    change.update(file);
+    CO_RETURN_IF_ERROR(co_await owner_.apply(std::move(change)));
+  }
   linked_files_.erase(id);
-  if (!file.is_live()) co_return Status();
-  file.record.set_project(project_);
-  InodeChange change;
-  change.update(file);
-  co_return co_await owner_.apply(std::move(change));
+  co_return Status();
 }
 
 // The log keeps the order of the transactions, so only the last one has to be awaited.
-Task<Status> ProjectScanner::finish_directory(InodeId id) {
+Task<Status> ProjectScanner::finish_directory(InodeId id, GrowthReservation& reservation) {
   Result<LockedInode> directory = co_await owner_.take_over_live(id);
   if (!directory.ok()) co_return is_missing(directory.status()) ? Status() : directory.status();
   CO_RETURN_IF_ERROR(check_directory(*directory));
   directory->record.clear_is_project_pending();
-  InodeChange change;
+  InodeChange change{.reservation = &reservation};
   change.update(*directory);
   if (id == root_) co_return co_await owner_.commit(std::move(change), *directory);
   co_return co_await owner_.apply(std::move(change));

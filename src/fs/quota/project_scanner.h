@@ -20,7 +20,7 @@ class ProjectScanner {
       : context_(context), metadata_(metadata), owner_(owner), root_(root), visited_count_(visited_count) {}
 
   // Fails with EXDEV if a file has a link outside the tree, and with EEXIST if projects would nest. It has
-  // then changed nothing, unless that was caused during the scan.
+  // then changed nothing, unless that was caused during the scan. Both scans can end with ENOSPC.
   Task<Status> create_project();
   Task<Status> remove_project();
 
@@ -41,17 +41,21 @@ class ProjectScanner {
   using Visitor = Task<Status> (ProjectScanner::*)(const Directory&, const Entries&);
 
   Task<Status> assign_project(InodeId project);
+  Task<Status> assign_root(GrowthReservation& reservation);
   // Repeats walk_tree while it leaves a LinkedFile, which a concurrent link or rename can cause.
   Task<Status> walk_until_links_are_complete(Visitor visit);
   Task<Status> walk_tree(Visitor visit);
   // Both add the subdirectories to `directories_`.
   Task<Status> check_entries(const Directory& directory, const Entries& entries);
   Task<Status> assign_entries(const Directory& directory, const Entries& entries);
+  // Adds the files of which all links are found to `linked_ids`, and assigns the other entries.
+  Task<Status> try_assign_entries(const Directory& directory, const Entries& entries,
+                                  std::set<InodeId>& linked_ids, GrowthReservation& reservation);
   // Returns true once `link_count` links of the file are found.
   bool add_link(const Directory& directory, const DirectoryEntry& entry, uint32_t link_count);
   // Assigns the file `id` if its LinkedFile has exactly its links.
-  Task<Status> assign_linked_file(InodeId id);
-  Task<Status> finish_directory(InodeId id);
+  Task<Status> assign_linked_file(InodeId id, GrowthReservation& reservation);
+  Task<Status> finish_directory(InodeId id, GrowthReservation& reservation);
   // Fails with EBUSY if another scan has given `directory` a different project.
   Status check_directory(const LockedInode& directory) const;
 

@@ -33,6 +33,8 @@ Task<Status> QuotaAdmin::set_quota(proto::SetQuotaRequest request) {
     CO_ASSIGN_OR_RETURN(const proto::Inode record, co_await metadata_.get_record(account.id, false));
     if (record.project() != account.id) co_return make_error(EINVAL, "the directory is not a project");
   }
+  // The leader stores the limits without a reservation of a call.
+  CO_RETURN_IF_ERROR(co_await context_.metadata_admission.wait_while_exhausted());
   co_return co_await send_leader_command<proto::SetQuotaReply>(context_, std::move(request));
 }
 
@@ -173,12 +175,13 @@ Task<Status> QuotaAdmin::charge_all_inodes(uint64_t& visited_count) {
     if (is_inode_id(id)) ids.push_back(id);
   }
   Status status;
-  co_await storage::run_for_each_index(context_.runtime, ids.size(), kConcurrentChargeCount,
-                                       [&](size_t index) -> Task<> {
-                                         const Status inode_status = co_await charge_inode(ids[index]);
-                                         status.Update(inode_status);
-                                         ++visited_count;
-                                       });
+  co_await storage::run_for_each_index(
+      context_.runtime, ids.size(), kConcurrentChargeCount, [&](size_t index) -> Task<> {
+        const Status inode_status = co_await run_with_reservation(
+            context_, std::bind_front(&QuotaAdmin::charge_inode, this, ids[index]));
+        status.Update(inode_status);
+        ++visited_count;
+      });
   if (!status.ok()) co_return status;
   CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner_.take_over_live(kRootInode));
   root.record.set_is_usage_complete(true);
@@ -187,10 +190,10 @@ Task<Status> QuotaAdmin::charge_all_inodes(uint64_t& visited_count) {
   co_return co_await owner_.commit(std::move(change), root);
 }
 
-Task<Status> QuotaAdmin::charge_inode(InodeId id) {
+Task<Status> QuotaAdmin::charge_inode(InodeId id, GrowthReservation& reservation) {
   CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await owner_.take_over({id}));
   LockedInode& inode = locked.at(id);
-  InodeChange change;
+  InodeChange change{.reservation = &reservation};
   if (inode.is_live() && !inode.record.is_charged()) change.update(inode);
   co_return co_await owner_.apply(std::move(change));
 }

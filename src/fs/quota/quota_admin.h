@@ -64,7 +64,7 @@ class QuotaAdmin {
   Task<> run_scan(InodeId directory, Scan& scan);
   Task<Status> remove_project(InodeId directory, uint64_t& visited_count);
   Task<Status> charge_all_inodes(uint64_t& visited_count);
-  Task<Status> charge_inode(InodeId id);
+  Task<Status> charge_inode(InodeId id, GrowthReservation& reservation);
 
   NodeContext context_;
   MetadataReader& metadata_;

@@ -19,6 +19,7 @@ class PurgePass {
     CO_ASSIGN_OR_RETURN(const bool is_needed, co_await begin_pass());
     if (!is_needed) co_return Status();
     CO_RETURN_IF_ERROR(co_await purge_range(make_key(KeyPrefix::kVersion), headers_begin_));
+    CO_RETURN_IF_ERROR(co_await purge_block_map());
     CO_RETURN_IF_ERROR(co_await purge_range(headers_end_, make_end_key(KeyPrefix::kVersion)));
     CO_RETURN_IF_ERROR(co_await purge_range(headers_begin_, headers_end_));
     co_return co_await finish_pass();
@@ -34,6 +35,7 @@ class PurgePass {
                         co_await inode.object->scan(headers_begin_, headers_end_, SIZE_MAX));
     // A salvage may have lost header versions.
     bool is_needed = inode.record.snapshot_loss_epoch() != 0 || entries.empty();
+    is_needed |= inode.record.is_truncating();
     for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const Version header, parse_version(entry.key, entry.value));
       is_needed |= !coverage_.covers_version(header.birth, header.death);
@@ -41,10 +43,30 @@ class PurgePass {
     co_return is_needed;
   }
 
-  Task<Status> purge_range(std::string begin, std::string end) {
-    for (;; co_await context_.runtime.yield()) {
+  Task<Result<LockedInode>> lock_for_step() {
+    while (true) {
       co_await owner_.wait_for_log_space();
       CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner_.lock(id_));
+      CO_ASSIGN_OR_RETURN(const bool has_freed, co_await owner_.free_earlier_steps(inode));
+      if (!has_freed) co_return inode;
+    }
+  }
+
+  // Without any snapshot, the inode loses all versions, and the cleaner frees its whole block map.
+  Task<Status> purge_block_map() {
+    for (uint64_t offset = 0; offset != kInfinity; co_await context_.runtime.yield()) {
+      CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_for_step());
+      if (!is_retained(inode.record) || coverage_.ids.empty()) break;
+      InodeChange change;
+      CO_ASSIGN_OR_RETURN(offset, co_await remove_uncovered_mappings(inode, change, offset));
+      CO_RETURN_IF_ERROR(co_await apply_purge(inode, std::move(change)));
+    }
+    co_return Status();
+  }
+
+  Task<Status> purge_range(std::string begin, std::string end) {
+    for (;; co_await context_.runtime.yield()) {
+      CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_for_step());
       if (!inode.record.has_versions()) co_return Status();
       CO_ASSIGN_OR_RETURN(const auto entries, co_await inode.object->scan(begin, end, kPurgeStepCount));
       InodeChange change;
@@ -82,6 +104,7 @@ class PurgePass {
   // The cleaner frees the extents, and removes a deleted inode after its last version.
   Task<Status> apply_purge(LockedInode& inode, InodeChange change) {
     inode.record.set_purge_epoch(std::max(inode.snapshots.epoch, coverage_.epoch));
+    change.kind = ChangeKind::kRemoval;
     change.changes_only_versions = true;
     change.update(inode);
     change.cleanup_inodes.insert(id_);

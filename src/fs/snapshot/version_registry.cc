@@ -22,7 +22,8 @@ Task<Status> send_registry_update(const NodeContext& context, InodeCache& inodes
 Task<Status> apply_registry_update(InodeOwner& owner, const proto::UpdateRegistryRequest& request) {
   co_await owner.wait_for_log_space();
   CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner.lock_live(request.inode()));
-  InodeChange change;
+  // The change that has stored a header version has reserved the space of its registration.
+  InodeChange change{.kind = ChangeKind::kCommitted};
   for (const proto::VersionRegistration& registration : request.additions())
     change.transaction.put(*root.object, make_registration_key(registration),
                            registration.SerializeAsString());

@@ -3,23 +3,20 @@
 #include "fs/metanode/block_map.h"
 
 namespace gyrefs::fs {
+namespace {
 
-Task<VersionSpace> VersionSpace::reserve(const NodeContext& context, InodeId inode) {
-  // The header versions of two directories and two children, with their registrations.
-  constexpr uint64_t kVersionOverhead = kKiB;
-  VersionSpace space;
-  if (std::ranges::any_of(context.membership.get_view().snapshots.entries,
-                          &cluster::Snapshot::is_preserved)) {
-    space.reservation_ = co_await context.metadata_admission.reserve_for_write(
-        block::MetadataUse::kDeallocation, inode, kVersionOverhead);
-  }
-  co_return space;
-}
+// The bytes by which a stored version exceeds the live entry: its death, its birth and their framing.
+constexpr uint64_t kVersionOverhead = 16;
+// A registration, as a pending entry or as an entry of the root directory.
+constexpr uint64_t kRegistrationSize = 64;
+
+}  // namespace
 
 void store_version(LockedInode& inode, InodeChange& change, const Version& version) {
   change.transaction.put(*inode.object, make_version_key(version), serialize_version(version));
   inode.record.set_has_versions(true);
   ++change.version_count;
+  change.growth[inode.get_id()] += kVersionOverhead;
 }
 
 void preserve_mappings(LockedInode& inode, InodeChange& change, std::vector<Mapping>& displaced) {
@@ -83,6 +80,20 @@ void preserve_header(LockedInode& inode, InodeChange& change) {
   proto::PendingFrees pending;
   *pending.mutable_registration() = make_registration(inode.get_id(), old_record->project(), header);
   add_pending_entry(inode, change, pending);
+  change.growth[inode.get_id()] += header.value.size() + kRegistrationSize;
+  change.growth[kRootInode] += kRegistrationSize;
+}
+
+uint64_t estimate_mapping_versions(const LockedInode& inode, const std::vector<Mapping>& mappings) {
+  const auto is_covered = [&](const Mapping& mapping) {
+    return inode.snapshots.covers_live_entry(mapping.birth);
+  };
+  return kVersionOverhead * std::ranges::count_if(mappings, is_covered);
+}
+
+uint64_t estimate_header_version(const LockedInode& inode) {
+  if (!inode.snapshots.covers_live_entry(inode.record.birth())) return 0;
+  return kVersionOverhead + inode.object->get_header().size() + 2 * kRegistrationSize;
 }
 
 Task<Result<Epoch>> read_attribute_birth(const LockedInode& inode, std::string name) {

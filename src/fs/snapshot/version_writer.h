@@ -6,21 +6,6 @@
 // Keeps what a change replaces as versions, if a snapshot contains it. See docs/internals/snapshots.md.
 namespace gyrefs::fs {
 
-// The metadata space for the versions of a change that has no other reservation, such as a removal.
-class VersionSpace {
- public:
-  // For a change of `inode`, or of an entry in it. The caller holds no pin (I6).
-  static Task<VersionSpace> reserve(const NodeContext& context, InodeId inode);
-
-  // Fails with ENOSPC if the reservation has failed, and a snapshot contains `inode`.
-  Status check_space_for(const LockedInode& inode) const {
-    return inode.is_in_snapshot() ? reservation_.status() : Status();
-  }
-
- private:
-  Result<block::MetadataReservation> reservation_ = block::MetadataReservation();
-};
-
 void store_version(LockedInode& inode, InodeChange& change, const Version& version);
 
 // Removes the mappings that it preserves from `displaced`. The caller frees the others.
@@ -33,6 +18,11 @@ Task<Status> preserve_extended_attribute(LockedInode& inode, InodeChange& change
                                          std::optional<std::string> old_value, bool is_removal);
 // The stored header is being replaced by `inode.record`, which gets its birth.
 void preserve_header(LockedInode& inode, InodeChange& change);
+
+// Both return an upper bound of the bytes that the replacement of the stored `mappings`, or of the header,
+// adds as versions.
+uint64_t estimate_mapping_versions(const LockedInode& inode, const std::vector<Mapping>& mappings);
+uint64_t estimate_header_version(const LockedInode& inode);
 
 // Returns the birth of the live extended attribute `name`.
 Task<Result<Epoch>> read_attribute_birth(const LockedInode& inode, std::string name);

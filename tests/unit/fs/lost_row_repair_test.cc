@@ -106,6 +106,47 @@ TEST_F(LostRowRepairTest, KeepsTheValidSectorInASnapshot) {
   EXPECT_TRUE(reader.try_to_read(file, {lost.end, kGiB}).value() == contents_.substr(lost.end));
 }
 
+// The parameter is what happens to the file after the snapshot.
+enum class LaterChange : uint8_t { kNone, kTruncation, kUnlink };
+class SharedRowRepairTest : public LostRowRepairTest, public testing::WithParamInterface<LaterChange> {};
+
+TEST_P(SharedRowRepairTest, StoresOneCopyInExtents) {
+  constexpr uint64_t kRowCount = 40;
+  write_contents(kRowCount * kRowSize);
+  ASSERT_EQ(nodes_[1].read_file(file_), contents_);
+  ASSERT_OK(nodes_[1].run([](FileSystem& fs) { return fs.lookup(kRootInode, "file"); }));
+  const FileInspection inspection =
+      nodes_[1].run([&](FileSystem& fs) { return fs.inspect_file(file_, 0); }).value();
+  ASSERT_OK(writer_.run([](FileSystem& fs) { return create_snapshot(fs, kRootInode, "first"); }));
+  if (GetParam() == LaterChange::kTruncation) ASSERT_OK(writer_.truncate_file(file_, 0));
+  if (GetParam() == LaterChange::kUnlink)
+    ASSERT_OK(writer_.run([](FileSystem& fs) { return fs.unlink(kRootInode, "file"); }));
+  EXPECT_THAT(run_fsck(), testing::IsEmpty());
+  for (uint64_t row = 0; row < kRowCount; ++row)
+    corrupt_row(inspection.layouts.at(inspection.mappings.at(0).region), row, 0);
+
+  const uint64_t packed_bytes = simulator_.get_counter_total("packed_bytes");
+  const fsck::FsckReport report = run_checker(simulator_, true);
+  EXPECT_THAT(report.problems, testing::IsEmpty());
+  EXPECT_THAT(report.damaged_files, testing::Contains(testing::Field(
+                                        &fsck::DamagedFile::kind, fsck::DamagedFile::Kind::kLostInSnapshot)));
+  EXPECT_EQ(simulator_.get_counter_total("packed_bytes") - packed_bytes, kRowCount * kPayloadSize);
+  TestNode& reader = nodes_.emplace_back(simulator_.add_process("reader"));
+  const InodeId file =
+      reader.run([](FileSystem& fs) { return resolve_path(fs, kRootInode, ".snapshots/first/file"); })
+          .value();
+  for (uint64_t offset = 0; offset < contents_.size(); offset += kRowSize) {
+    EXPECT_TRUE(reader.try_to_read(file, {offset, offset + kPayloadSize}).value() ==
+                contents_.substr(offset, kPayloadSize));
+    EXPECT_ERROR(EIO, reader.try_to_read(file, {offset + kPayloadSize, offset + kRowSize}));
+  }
+  EXPECT_LT(reader.get_instance().get_context().blocks.get_page_space().used_bytes,
+            kRowCount * kPayloadSize / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(LaterChanges, SharedRowRepairTest,
+                         testing::Values(LaterChange::kNone, LaterChange::kTruncation, LaterChange::kUnlink));
+
 TEST_F(LostRowRepairTest, KeepsTheModificationTime) {
   write_contents(40 * kRowSize);
   const WallTime expected_time = get_modification_time(writer_);

@@ -1,0 +1,75 @@
+// The limits that an InodeOwner sets on the growth of metadata (I11). See docs/internals/metadata-space.md.
+#include "base/invariant.h"
+#include "fs/metanode/block_map.h"
+#include "fs/metanode/inode_owner.h"
+
+namespace gyrefs::fs {
+
+Status InodeOwner::admit_growth(InodeChange& change) const {
+  if (change.kind == ChangeKind::kRemoval || change.kind == ChangeKind::kCommitted)
+    change.transaction.allow_overdraft();
+  if (change.kind == ChangeKind::kCommitted || !context_.blocks.is_congested() ||
+      !GYREFS_GUARD(growth_reservation))
+    return {};
+  const bool is_exhausted = context_.metadata_admission.is_exhausted();
+  if (is_exhausted && change.kind != ChangeKind::kRemoval) {
+    // Even a header of the same size moves its page into the disk log.
+    for (const auto& [id, inode] : change.updated_inodes) change.growth.try_emplace(id, 1);
+  }
+  if (change.growth.empty()) return {};
+  GYREFS_CHECK_INVARIANT(I11, change.kind != ChangeKind::kRemoval || change.version_count > 0);
+  if (change.reservation == nullptr)
+    return is_exhausted ? make_error(ENOSPC, "a metadata area is full") : Status();
+  if (change.kind == ChangeKind::kTruncation && change.version_count == 0 && !is_exhausted) return {};
+  return change.reservation->check_growth(change.growth);
+}
+
+Task<Result<bool>> InodeOwner::free_earlier_steps(LockedInode& inode) {
+  if (!inode.is_space_short() || !GYREFS_GUARD(removal_step_free)) co_return false;
+  InodeChange change{.kind = ChangeKind::kRemoval};
+  std::vector<space::Extent> extents;
+  // The entries with registrations are left to the cleaner, because those need the root directory's metanode.
+  for (std::string begin = make_key(KeyPrefix::kPendingFrees); extents.empty();) {
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await inode.object->scan(begin, make_end_key(KeyPrefix::kPendingFrees),
+                                                    get_free_step_count(inode)));
+    if (entries.empty()) co_return false;
+    for (const storage::ObjectEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const auto frees, parse_stored<proto::PendingFrees>(entry.value));
+      if (frees.has_registration()) continue;
+      collect_extents(frees.extents(), extents);
+      change.transaction.erase(*inode.object, entry.key);
+    }
+    begin = entries.back().key + '\0';
+  }
+  co_await unlock_durably(inode);
+  GYREFS_CHECK_INVARIANT(I4, inode.is_locked_state_durable());
+  co_await context_.extents.free(std::move(extents));
+  co_await wait_for_log_space();
+  CO_RETURN_IF_ERROR(co_await lock_object(inode));
+  if (inode.object->exists()) CO_RETURN_IF_ERROR(co_await apply(std::move(change)));
+  inode.lock.reset();
+  context_.count_event("removal_step_free_count");
+  co_return true;
+}
+
+Task<Status> InodeOwner::run_truncation_step(LockedInode& inode) {
+  constexpr Duration kSpacePollInterval = 500ms;
+  InodeChange change{.kind = ChangeKind::kRemoval};
+  const Result<bool> has_freed = co_await free_earlier_steps(inode);
+  if (has_freed.value_or(false)) co_return Status();
+  if (!has_freed.ok() || !(co_await continue_truncation(inode, change)).ok()) {
+    change.kind = ChangeKind::kCommitted;
+    co_await add_salvage(inode, change);
+  }
+  const Status status = co_await apply(std::move(change));
+  if (!has_error(status, ENOSPC)) co_return status;
+  // Other calls have taken the space for the versions since the truncation was admitted. The deletion of a
+  // file or of the snapshot ends the wait.
+  inode.lock.reset();
+  context_.count_event("truncation_space_wait_count");
+  co_await context_.runtime.sleep_for(kSpacePollInterval);
+  co_return Status();
+}
+
+}  // namespace gyrefs::fs

@@ -1,0 +1,47 @@
+#include "fs/snapshot/version_space.h"
+
+#include "block/metadata_usage.h"
+#include "fs/client/metanode_client.h"
+
+namespace gyrefs::fs {
+
+Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext& context,
+                                                              InodeReference inode, Range range) {
+  if (std::ranges::none_of(context.membership.get_view().snapshots.entries,
+                           &cluster::Snapshot::is_preserved) ||
+      !GYREFS_GUARD(version_reservation))
+    co_return block::MetadataReservation();
+  // Half of the free sectors are left to concurrent calls.
+  const block::PageSpace space = context.blocks.get_page_space();
+  const uint64_t available_bytes = space.free_bytes / 2;
+  // A version is less than twice as large as the entry that it replaces.
+  if (available_bytes >= space.used_bytes) co_return block::MetadataReservation();
+
+  const uint64_t max_byte_count =
+      available_bytes + block::kMetadataUnitCount * context.blocks.get_step_size();
+  const uint64_t first_offset = range.begin;
+  uint64_t mapping_bytes = 0;
+  uint64_t header_bytes = 0;
+  proto::GetAllocationRequest request;
+  request.set_end(range.end);
+  request.set_estimates_versions(true);
+  do {
+    request.set_begin(range.begin);
+    const auto reply = co_await call_metanode<proto::GetAllocationReply>(context, *inode, request);
+    CO_RETURN_IF_ERROR(co_await context.check_deadline());
+    // The change itself reports an error of the inode.
+    if (!reply.ok()) break;
+    mapping_bytes += reply->mapping_version_bytes();
+    header_bytes = reply->header_version_bytes();
+    range.begin = reply->end();
+  } while (!range.is_empty() && mapping_bytes <= max_byte_count);
+  if (mapping_bytes + header_bytes <= available_bytes) co_return block::MetadataReservation();
+  const std::map<InodeId, uint64_t> growth{{inode->id, mapping_bytes + header_bytes - available_bytes}};
+  auto reservation = co_await context.metadata_admission.reserve_for_objects(growth);
+  // A disk reports no free sectors while its log is nearly full, which may have ended during the wait.
+  if (!reservation.ok() && context.blocks.get_page_space().free_bytes > 2 * space.free_bytes)
+    co_return co_await reserve_for_versions(context, inode, {first_offset, range.end});
+  co_return reservation;
+}
+
+}  // namespace gyrefs::fs

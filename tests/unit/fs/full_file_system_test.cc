@@ -1,0 +1,285 @@
+// Changes on a file system whose data and metadata areas are full (I11).
+#include <sys/stat.h>
+
+#include "file_system_fixture.h"
+#include "fs/metanode/block_map.h"
+#include "runtime/combinators.h"
+#include "simulation/quota_commands.h"
+#include "simulation/snapshot_commands.h"
+
+namespace gyrefs::fs {
+namespace {
+
+class FullFileSystemTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kExtentSize = kInlineDataLimit + 2;
+  static constexpr uint64_t kStride = 200;
+  static constexpr uint64_t kExtentCount = 80'000;
+
+  ~FullFileSystemTest() override {
+    for (const auto& process : simulator_.get_processes()) {
+      if (!process->is_crashed()) process->crash();
+    }
+  }
+
+  // Like TestNode::run, and records the usage meanwhile.
+  template <typename Operation>
+  auto run_operation(Operation operation) {
+    const auto result = node_.start(std::move(operation));
+    run_until([&] { return result->has_value(); }, TestNode::kTimeLimit);
+    return result->value();
+  }
+
+  void run_until(const std::function<bool()>& predicate, Duration timeout) {
+    simulator_.run_until(
+        [&] {
+          was_exhausted_ |= get_context().metadata_admission.is_exhausted();
+          peak_used_bytes_ = std::max(peak_used_bytes_, get_context().blocks.get_page_space().used_bytes);
+          return predicate();
+        },
+        timeout);
+  }
+
+  void finish_background_work() {
+    run_until([] { return false; }, 30s);
+  }
+
+  const NodeContext& get_context() const { return node_.get_instance().get_context(); }
+
+  // Returns a file with kExtentCount extents, which are kStride bytes apart.
+  InodeId create_fragmented_file() {
+    constexpr uint64_t kConcurrentWriteCount = 100;
+    const InodeId inode = node_.create_file("file");
+    const Buffer data = Buffer::copy_from(std::string(kExtentSize, 'e'));
+    for (uint64_t first_index = 0; first_index < kExtentCount; first_index += kConcurrentWriteCount) {
+      EXPECT_OK(node_.run([&](FileSystem& fs) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const FileHandle file, co_await fs.open(inode, OpenMode::kUnreadable));
+        std::vector<Task<Status>> writes;
+        for (uint64_t index = first_index; index < first_index + kConcurrentWriteCount; ++index)
+          writes.emplace_back(fs.write(file, index * kStride, data)).set_call_deadline(TimePoint::max());
+        Status status;
+        for (const Status& result : co_await collect_all(get_context().runtime, std::move(writes)))
+          status.Update(result);
+        status.Update(co_await fs.close(file));
+        co_return status;
+      }));
+    }
+    return inode;
+  }
+
+  // Gives the bytes of new extents to the two `files` in turn.
+  Task<Status> interleave_files(std::array<InodeId, 2> files) {
+    constexpr uint64_t kPieceSize = 8;
+    constexpr uint64_t kStepSize = 4096 * kPieceSize;
+    InodeOwner& owner = node_.get_instance().get_owner();
+    for (uint64_t offset = 0; offset < 30 * kStepSize; offset += kStepSize) {
+      CO_ASSIGN_OR_RETURN(const auto extents,
+                          co_await get_context().extents.write(Buffer::allocate_zeroed(kStepSize)));
+      get_context().extents.commit(extents);
+      std::array<std::vector<Mapping>, 2> pieces;
+      for (const Mapping& mapping : map_extents(offset, extents)) {
+        for (uint64_t begin = mapping.range.begin; begin < mapping.range.end; begin += kPieceSize) {
+          pieces.at(begin / kPieceSize % 2)
+              .push_back(mapping.get_slice(mapping.range.intersect({begin, begin + kPieceSize})));
+        }
+      }
+      for (size_t index = 0; index < files.size(); ++index) {
+        CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner.take_over_live(files.at(index)));
+        InodeChange change{.kind = ChangeKind::kCommitted};
+        CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, pieces.at(index)));
+        inode.record.set_size(offset + kStepSize);
+        CO_RETURN_IF_ERROR(co_await owner.commit(std::move(change), inode));
+      }
+    }
+    co_return Status();
+  }
+
+  Status create_inode(InodeId directory, const NewInode& properties, std::vector<InodeId>* inodes = nullptr) {
+    const std::string name = std::to_string(inode_count_++);
+    ASSIGN_OR_RETURN(const Attributes attributes,
+                     node_.run([&](FileSystem& fs) { return fs.create(directory, name, properties); }));
+    if (inodes != nullptr) inodes->push_back(attributes.inode);
+    return {};
+  }
+
+  // Adds data, and then symbolic links, until ENOSPC.
+  void fill_file_system() {
+    const FileHandle filler = node_.get_handle(node_.create_file("filler"));
+    uint64_t offset = 0;
+    for (const uint64_t size : {kMiB, 64 * kKiB}) {
+      const Buffer data = Buffer::allocate_zeroed(size);
+      while (node_.run([&](FileSystem& fs) { return fs.write(filler, offset, data); }).ok()) offset += size;
+    }
+    Status status;
+    while (status.ok())
+      status = create_inode(kRootInode, {.mode = S_IFLNK | 0777, .symlink_target = std::string(3000, 'x')});
+    EXPECT_ERROR(ENOSPC, status);
+    simulator_.run_for(10s);
+    full_used_bytes_ = get_context().blocks.get_page_space().used_bytes;
+  }
+
+  Status truncate_file(InodeId inode) {
+    return run_operation([=](FileSystem& fs) { return fs.set_attributes(inode, {.size = 0}); }).status();
+  }
+  Status punch_file(InodeId inode) {
+    const FileHandle file = node_.get_handle(inode);
+    return run_operation([=](FileSystem& fs) { return fs.allocate(file, {0, kGiB}, true, true); });
+  }
+  Status unlink_name(const std::string& name) {
+    return run_operation([=](FileSystem& fs) { return fs.unlink(kRootInode, name); });
+  }
+  void take_snapshot() {
+    ASSERT_OK(node_.run([](FileSystem& fs) { return create_snapshot(fs, kRootInode, "first"); }));
+  }
+  void remove_snapshot() {
+    ASSERT_OK(run_operation([](FileSystem& fs) { return delete_snapshot(fs, "first"); }));
+    const auto is_removed = [&] { return get_context().membership.get_view().snapshots.entries.empty(); };
+    run_until(is_removed, TestNode::kTimeLimit);
+    ASSERT_TRUE(is_removed());
+  }
+  void expect_last_extent(const std::string& path) {
+    const InodeId inode =
+        node_.run([&](FileSystem& fs) { return resolve_path(fs, kRootInode, path); }).value();
+    EXPECT_EQ(node_.try_to_read(inode, {(kExtentCount - 1) * kStride, kGiB}).value(),
+              std::string(kExtentSize, 'e'));
+  }
+
+  // The metadata has grown by at most `unit_count` units since the fill, and the file system is consistent.
+  void expect_bounded_growth(uint64_t unit_count) {
+    finish_background_work();
+    EXPECT_FALSE(was_exhausted_);
+    EXPECT_LE(peak_used_bytes_, full_used_bytes_ + unit_count * get_context().blocks.get_step_size());
+    node_.shut_down();
+    EXPECT_THAT(run_checker(simulator_, false).problems, testing::IsEmpty());
+  }
+
+  // Only a removal can make space for this.
+  void expect_space_for_creation() {
+    finish_background_work();
+    EXPECT_OK(create_inode(kRootInode, {.mode = S_IFREG}));
+  }
+
+  // Returns the number of `inodes` that `change` succeeds for, before it fails with ENOSPC.
+  size_t count_successful_changes(const std::vector<InodeId>& inodes, const AttributeChanges& changes) {
+    for (size_t index = 0; index < inodes.size(); ++index) {
+      const auto result =
+          run_operation([&](FileSystem& fs) { return fs.set_attributes(inodes[index], changes); });
+      if (result.ok()) continue;
+      EXPECT_ERROR(ENOSPC, result);
+      return index;
+    }
+    return inodes.size();
+  }
+
+  std::vector<InodeId> create_inodes(InodeId directory, size_t count, const NewInode& properties) {
+    std::vector<InodeId> inodes;
+    while (inodes.size() < count && create_inode(directory, properties, &inodes).ok()) {
+    }
+    EXPECT_EQ(inodes.size(), count);
+    return inodes;
+  }
+
+  Simulator simulator_{1, {.fault_tolerance = 1, .log_size = 256 * kKiB}};
+  SimulatedCluster cluster_{simulator_, 3, 16 * kMiB, 1};
+  TestNode node_{simulator_.add_process("node")};
+  size_t inode_count_ = 0;
+  bool was_exhausted_ = false;
+  // The metadata of one disk, after the fill and at its maximum.
+  uint64_t full_used_bytes_ = 0;
+  uint64_t peak_used_bytes_ = 0;
+};
+
+TEST_F(FullFileSystemTest, TruncationFreesItsEarlierSteps) {
+  const InodeId file = create_fragmented_file();
+  fill_file_system();
+  EXPECT_OK(truncate_file(file));
+  expect_space_for_creation();
+  expect_bounded_growth(2);
+}
+
+TEST_F(FullFileSystemTest, HolePunchFreesItsEarlierSteps) {
+  const InodeId file = create_fragmented_file();
+  fill_file_system();
+  EXPECT_OK(punch_file(file));
+  expect_space_for_creation();
+  expect_bounded_growth(2);
+}
+
+TEST_F(FullFileSystemTest, PurgeFreesItsEarlierSteps) {
+  const InodeId file = create_fragmented_file();
+  take_snapshot();
+  ASSERT_OK(node_.truncate_file(file, 0));
+  fill_file_system();
+  remove_snapshot();
+  expect_space_for_creation();
+  expect_bounded_growth(2);
+}
+
+// Each free splits a live range of the region table.
+TEST_F(FullFileSystemTest, DeletionErasesTheMappingsThatItHasFreed) {
+  const std::array files{node_.create_file("file"), node_.create_file("other")};
+  ASSERT_OK(node_.run([&](FileSystem&) { return interleave_files(files); }));
+  fill_file_system();
+  EXPECT_OK(unlink_name("file"));
+  finish_background_work();
+  EXPECT_OK(unlink_name("other"));
+  expect_space_for_creation();
+  expect_bounded_growth(8);
+}
+
+TEST_F(FullFileSystemTest, DeletedFileKeepsItsBlockMapForASnapshot) {
+  create_fragmented_file();
+  take_snapshot();
+  fill_file_system();
+  EXPECT_OK(unlink_name("file"));
+  finish_background_work();
+  // Two headers and the two entries of the name.
+  EXPECT_LE(simulator_.get_counter_total("stored_version_count"), 4);
+  expect_last_extent(".snapshots/first/file");
+  remove_snapshot();
+  expect_space_for_creation();
+  expect_bounded_growth(2);
+}
+
+TEST_F(FullFileSystemTest, CallWhoseVersionsDoNotFitIsRefusedBeforeItsCommit) {
+  const InodeId file = create_fragmented_file();
+  take_snapshot();
+  fill_file_system();
+  EXPECT_ERROR(ENOSPC, truncate_file(file));
+  EXPECT_ERROR(ENOSPC, punch_file(file));
+  expect_last_extent("file");
+  remove_snapshot();
+  EXPECT_OK(truncate_file(file));
+  expect_space_for_creation();
+  expect_bounded_growth(2);
+}
+
+TEST_F(FullFileSystemTest, LargerHeadersEndWithEnospc) {
+  const std::vector<InodeId> files = create_inodes(kRootInode, 12'000, {.mode = S_IFREG});
+  fill_file_system();
+  const size_t changed_count = count_successful_changes(
+      files, {.user_id = 20001, .group_id = 20001, .access_time = 1, .modification_time = 2});
+  EXPECT_GT(changed_count, 0);
+  EXPECT_LT(changed_count, files.size());
+  EXPECT_OK(truncate_file(files.back()));
+  EXPECT_OK(unlink_name("0"));
+  expect_bounded_growth(8);
+}
+
+TEST_F(FullFileSystemTest, ProjectScanUnderASnapshotEndsWithEnospc) {
+  const InodeId directory = create_inodes(kRootInode, 1, {.mode = S_IFDIR | 0755}).at(0);
+  create_inodes(directory, 500, {.mode = S_IFLNK | 0777, .symlink_target = std::string(2000, 'x')});
+  take_snapshot();
+  fill_file_system();
+  const auto create_project = [&] {
+    return run_operation(
+        [=](FileSystem& fs) { return run_scan(fs, directory, proto::QuotaCommand::CREATE_PROJECT); });
+  };
+  EXPECT_ERROR(ENOSPC, create_project());
+  remove_snapshot();
+  EXPECT_OK(create_project());
+  expect_bounded_growth(8);
+}
+
+}  // namespace
+}  // namespace gyrefs::fs
