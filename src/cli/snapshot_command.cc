@@ -1,4 +1,5 @@
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <spdlog/fmt/chrono.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -67,13 +68,15 @@ Result<Json> fetch_snapshots(const std::string& path) {
 // Returns the snapshot of the directory that has the name of `options`, or any that has its id.
 Result<Json> find_snapshot(const SnapshotOptions& options) {
   ASSIGN_OR_RETURN(const Json snapshots, fetch_snapshots(options.directory));
-  struct stat attributes{};
-  if (stat(options.directory.c_str(), &attributes) != 0)
+  // The inode number is cached. Other attributes would need the metanode of the directory.
+  struct statx attributes{};
+  if (!options.id &&
+      statx(AT_FDCWD, options.directory.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) != 0)
     return make_error(errno, "cannot stat " + options.directory + ": " + std::strerror(errno));
   for (const Json& snapshot : snapshots) {
     if (options.id ? snapshot["id"] == *options.id
                    : snapshot["name"] == options.name && snapshot["state"] == "ready" &&
-                         snapshot["directory_inode"] == attributes.st_ino)
+                         snapshot["directory_inode"] == attributes.stx_ino)
       return snapshot;
   }
   return make_error(ENOENT, options.directory + " has no such snapshot");
