@@ -104,7 +104,11 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_flag("--snapshots", options.has_snapshots, "Create, read and delete snapshots");
   app.add_option("--snapshot-nodes", options.snapshot_node_count,
                  "Take snapshots while this many nodes write instead");
-  app.add_flag("--lapses", options.has_lapses, "End more leases, and let their nodes resume");
+  CLI::Option* const lapses =
+      app.add_flag("--lapses", options.has_lapses, "End more leases, and let their nodes resume");
+  app.add_flag("--default-timeouts", options.has_default_timeouts,
+               "Keep the defaults of expulsion_timeout and operation_timeout")
+      ->needs(lapses);
   app.add_option("--fill-nodes", options.fill_node_count,
                  "Let this many nodes fill the metadata areas at once instead");
   app.add_flag("--fill-and-delete", options.fills_and_deletes,

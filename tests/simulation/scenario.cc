@@ -86,7 +86,10 @@ class Scenario {
     config.append_relay_threshold = pick({1U, 2U, 32U});
     config.append_group_size = pick({2U, 32U});
     config.resident_metadata_size = pick({uint64_t{512}, 4 * kKiB, 64 * kKiB, 1 * kGiB});
-    if (options_.has_lapses) {
+    if (options_.has_default_timeouts) {
+      config.expulsion_timeout = Config().expulsion_timeout;
+      config.operation_timeout = Config().operation_timeout;
+    } else if (options_.has_lapses) {
       config.expulsion_timeout = pick<Duration>({7s, 12s, 30s, 30s});
       // If most nodes are dead, their locks stay held for the sum of both timeouts.
       config.operation_timeout = std::min<Duration>(config.operation_timeout, 20s);

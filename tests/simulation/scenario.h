@@ -25,6 +25,8 @@ struct ScenarioOptions {
   bool has_idle_lock_holders = false;
   // Nodes resume after the end of a lease, which more faults cause. Otherwise expulsion_timeout is 0.
   bool has_lapses = false;
+  // With has_lapses: expulsion_timeout and operation_timeout have the defaults of the product.
+  bool has_default_timeouts = false;
   // Selects clusters with several stripe classes, and adds writes that are large enough for each.
   bool has_wide_stripes = false;
   bool has_acls = false;
