@@ -1,4 +1,4 @@
-# Large writes from a mapping deadlock the inspection threads (open)
+# Large writes from a mapping deadlocked the inspection threads
 
 Found by an independent client test, model-labelled.
 
@@ -20,10 +20,19 @@ The stacks were observed, and the rest follows from the code. Each user has 8 th
 
 The deadline of a write cancels its coroutine, but not a thread in a page fault. The replies to CREATE, LINK and UNLINK of the mapped file cause the same wait.
 
-## Suggested fix
+## Fix
 
-Run the polls that read no memory of a caller on a queue of their own. End the wait when the thread sends its next request, and give page READs a deadline.
+The inspections on which a page READ depends have a queue of their own for each user, `kFirstThreadStateQueue`: `wait_until_reply_is_applied`, `is_blocked_in_truncation`, `may_wait_for_page` and `is_in_page_fault`.
+They read only `/proc`. Two of them also read the caller's last instruction to recognize a 32-bit program, which needs its `mmap_lock`. They now compare the untranslated number of the system call.
+
+The copies of split writes have a third queue, `kFirstCopyQueue`. They fill a queue in plain use, and a page READ can also wait for a request that needs an ordinary inspection, such as a SETATTR.
+
+Moving only the copies would leave the cycle to eight inspections that wait for one `mmap_lock`. A deadline for the READ would turn the deadlock into EIO.
+
+## Cost
+
+A user can occupy 24 threads of the daemon instead of 8. They start on demand.
 
 ## Test
 
-`test_large_writes_from_a_mapping_succeed_beside_a_seek` is an expected failure.
+`test_large_writes_from_a_mapping_succeed_beside_a_seek` times out with the program before the fix. It uses requests of 1 MiB and files of 24 MiB, so that it passes on a slow machine, and it compares the contents.

@@ -108,6 +108,11 @@ class CallTracker {
     return inspect_thread(header.uid, header.pid, environment_.runtime.get_time() + timeout,
                           std::move(inspect));
   }
+  // inspect_sender for a result on which a page READ depends. `inspect` must not read the thread's memory.
+  auto inspect_sender_state(const fuse_in_header& header, Duration timeout, auto inspect) {
+    return inspect_thread(BlockingThreadPool::kFirstThreadStateQueue + header.uid, header.pid,
+                          environment_.runtime.get_time() + timeout, std::move(inspect));
+  }
   Task<Result<SystemCall>> get_system_call(const Request& request);
   // The same with a short timeout, for a thread that resolves a path and so may be in execve.
   Task<Result<SystemCall>> get_path_system_call(const Request& request);

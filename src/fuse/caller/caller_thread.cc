@@ -135,10 +135,14 @@ Result<Value> CallerThread::poll_thread(Probe probe) const {
   return make_error(ECANCELED);
 }
 
-// The thread is still running if it was preempted between queuing its request and going to sleep.
 Result<SystemCall> CallerThread::get_system_call() const {
-  ASSIGN_OR_RETURN(const SystemCall call, poll_thread<SystemCall>([this] { return find_system_call(); }));
+  ASSIGN_OR_RETURN(const SystemCall call, get_untranslated_system_call());
   return translate_i386_call(*this, call);
+}
+
+// The thread is still running if it was preempted between queuing its request and going to sleep.
+Result<SystemCall> CallerThread::get_untranslated_system_call() const {
+  return poll_thread<SystemCall>([this] { return find_system_call(); });
 }
 
 Result<std::optional<SystemCall>> CallerThread::find_system_call() const {

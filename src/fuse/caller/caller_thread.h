@@ -76,8 +76,10 @@ class CallerThread {
   // Waits until the thread, which a reply has woken, has blocked again, has ended or has used two clock
   // ticks. Returns true if it is in an uninterruptible sleep.
   Result<bool> wait_until_scheduled() const;
-  // Waits until the thread is blocked. This method and the next two need the permission to trace the thread.
+  // Waits until the thread is blocked. This and the next three methods need the permission to trace it.
   Result<SystemCall> get_system_call() const;
+  // Like get_system_call, but does not translate a 32-bit call, and so reads no memory of the thread.
+  Result<SystemCall> get_untranslated_system_call() const;
   // Returns nullopt while the thread is running, and does not translate a 32-bit call.
   Result<std::optional<SystemCall>> find_system_call() const;
   // Copies the concatenation of `sources` until `target` is full or an address is unreadable, and returns the

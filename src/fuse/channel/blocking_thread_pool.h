@@ -30,9 +30,14 @@ class BlockingThreadPool {
   static constexpr QueueId kMappingScanQueue = kCgroupQueue + 1;
   // Plus the id of the user. For inspections on which no request depends.
   static constexpr QueueId kFirstPrefetchQueue = QueueId{2} << 32;
+  // Plus the id of the user. For the copies of split writes, which can wait for many pages of any file.
+  static constexpr QueueId kFirstCopyQueue = QueueId{3} << 32;
+  // Plus the id of the user. For inspections on which a page READ depends. They must not access the memory of
+  // a caller, because that access can wait for the READ.
+  static constexpr QueueId kFirstThreadStateQueue = QueueId{4} << 32;
   // Plus the id of the user. Like kNotificationQueue, these queues have the event loop's priority, because
   // other nodes can wait for them.
-  static constexpr QueueId kFirstMountSearchQueue = QueueId{3} << 32;
+  static constexpr QueueId kFirstMountSearchQueue = QueueId{5} << 32;
 
   explicit BlockingThreadPool(const Environment& environment, size_t max_thread_count_per_queue = 8);
   ~BlockingThreadPool();

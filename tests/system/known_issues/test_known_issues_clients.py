@@ -6,10 +6,10 @@ import os
 import signal
 import struct
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from client_scripts import start_script
 from harness import KIB, MIB, open_descriptor, wait_until
 from known_issue_support import is_successful, mark_known_issue
 from system_calls import IORING_OP_WRITE, Ring, get_address, make_ring_entry
@@ -17,19 +17,6 @@ from system_calls import IORING_OP_WRITE, Ring, get_address, make_ring_entry
 IORING_OP_CLOSE = 19
 IOSQE_FIXED_FILE = 1
 
-WRITE_FROM_MAPPING = """
-import mmap, os, sys
-for _ in range(3):
-    mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-    assert os.write(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_TRUNC), mapping) == len(mapping)
-"""
-SEEK_REPEATEDLY = """
-import os, sys, time
-descriptor = os.open(sys.argv[1], os.O_RDONLY)
-while True:
-    os.lseek(descriptor, 0, os.SEEK_END)
-    time.sleep(0.05)
-"""
 READ_IN_THREADS = """
 import mmap, os, sys, threading
 def read_repeatedly():
@@ -47,32 +34,6 @@ mapping.madvise(mmap.MADV_RANDOM)
 while True:
     mapping[random.randrange(len(mapping))]
 """
-
-
-@contextlib.contextmanager
-def start_script(script, *arguments):
-    with subprocess.Popen([sys.executable, "-c", script, *arguments]) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-@mark_known_issue("the page READ needs an inspection thread, and all of those wait for a page")
-def test_large_writes_from_a_mapping_succeed_beside_a_seek(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="512MiB", operation_timeout="20s")
-    source = cluster.mounts[0] / "source"
-    source.write_bytes(b"s" * 128 * MIB)
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(start_script(SEEK_REPEATEDLY, source))
-        writers = [stack.enter_context(start_script(WRITE_FROM_MAPPING, source, source.with_name(name)))
-                   for name in "abc"]
-        deadline = time.monotonic() + 40
-        wait_until(lambda: time.monotonic() > deadline or None not in [writer.poll() for writer in writers])
-        exit_codes = [writer.poll() for writer in writers]
-        # After a deadlock, a writer in a page fault cannot be killed before the daemon.
-        cluster.kill("node-0")
-    assert exit_codes == [0, 0, 0]
 
 
 @mark_known_issue("the split calls of dead threads keep their memory until the RELEASE of their files")

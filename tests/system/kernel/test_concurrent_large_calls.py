@@ -1,0 +1,35 @@
+"""The large calls of a user share inspection threads and memory, and must not block or fail each other."""
+
+import contextlib
+
+from client_scripts import start_script
+from harness import MIB
+
+WRITE_FROM_MAPPING = """
+import mmap, os, sys
+for _ in range(3):
+    mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    assert os.write(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_TRUNC), mapping) == len(mapping)
+"""
+SEEK_REPEATEDLY = """
+import os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+while True:
+    os.lseek(descriptor, 0, os.SEEK_END)
+    time.sleep(0.005)
+"""
+
+
+def test_large_writes_from_a_mapping_succeed_beside_a_seek(make_cluster):
+    """The copies of the writes wait for page READs, and those for an inspection of the seeking thread."""
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="512MiB", fuse_request_size="1MiB")
+    source, contents = cluster.mounts[0] / "source", b"s" * 24 * MIB
+    source.write_bytes(contents)
+    targets = [source.with_name(name) for name in "abc"]
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(start_script(SEEK_REPEATEDLY, source))
+        writers = [stack.enter_context(start_script(WRITE_FROM_MAPPING, source, path)) for path in targets]
+        # After a deadlock, a writer in a page fault cannot be killed before the daemon.
+        stack.callback(cluster.kill, "node-0")
+        assert [writer.wait(timeout=90) for writer in writers] == [0, 0, 0]
+        assert all(path.read_bytes() == contents for path in targets)
