@@ -1,4 +1,4 @@
-# A killed reader with several threads stalls its user's calls (open)
+# A killed reader with several threads stalled its user's calls
 
 Found by an independent client test, model-labelled.
 
@@ -13,10 +13,17 @@ This follows from the code. A split call keeps its `UserMemory` permit for its f
 
 The threads share their descriptors, so the RELEASE needs the end of the last one. That thread waits for a permit in `begin_read`, and cannot be interrupted. All later calls of the user with 64 KiB or more queue behind it.
 
-## Suggested fix
+## Fix
 
-When a call has to wait for memory, drop the split calls whose threads have ended. End the wait at an INTERRUPT if the thread has a fatal signal. Charge a read only for the bytes that it holds.
+While the memory of a user is exhausted, `release_memory_of_ended_call` inspects the thread of each of that user's split calls every 100 ms. If the thread has ended or has left the call, the data and the permit are dropped.
+It uses `is_same_call`, like the further requests of a read, so it applies to writes too, and does not depend on how the call has ended.
+
+Charging a read only for the bytes that it holds would not help with files of 1 GiB or more.
+
+## Cost
+
+Each split call has a timer. The inspections occur only at the memory bound. The waiting reads of a killed process still run, in groups that fit the bound, and each group adds up to 100 ms to its exit.
 
 ## Test
 
-`test_killed_threaded_reader_delays_no_other_read` is an expected failure.
+`test_killed_threaded_reader_delays_no_other_read` times out with the program before the fix.

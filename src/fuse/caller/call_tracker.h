@@ -136,6 +136,7 @@ class CallTracker {
     return ring_states_[{transfer.file_number, transfer.direction}];
   }
   Task<> send_heartbeats();
+  Task<> release_memory_of_ended_call(fuse_in_header header, SplitCall& split);
   Status check_call(const Request& request, const Transfer& transfer, const TransferCall& call);
   std::shared_ptr<SplitCall> find_split_call(const Request& request, const Transfer& transfer);
   Task<Result<bool>> confirm_split_call(const Request& request, const SplitCall& split, Transfer transfer);

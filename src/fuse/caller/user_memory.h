@@ -31,6 +31,8 @@ class UserMemory {
     if (!permit) co_return make_error(EIO, "the other reads and writes of the user did not end in time");
     co_return *std::move(permit);
   }
+  // Returns true if each counted call of `user_id` would wait in acquire.
+  bool is_exhausted(uint32_t user_id) { return !try_acquire(user_id, kMinCountedSize); }
 
  private:
   Task<Permit> wait_for_permit(uint32_t user_id, uint64_t size) {

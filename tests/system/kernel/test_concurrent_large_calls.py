@@ -3,7 +3,7 @@
 import contextlib
 
 from client_scripts import start_script
-from harness import MIB
+from harness import KIB, MIB, wait_until
 
 WRITE_FROM_MAPPING = """
 import mmap, os, sys
@@ -17,6 +17,16 @@ descriptor = os.open(sys.argv[1], os.O_RDONLY)
 while True:
     os.lseek(descriptor, 0, os.SEEK_END)
     time.sleep(0.005)
+"""
+READ_IN_THREADS = """
+import mmap, os, sys, threading
+def read_repeatedly():
+    buffer = mmap.mmap(-1, 1 << 30, mmap.MAP_PRIVATE)
+    descriptor = os.open(sys.argv[1], os.O_RDONLY)
+    while True:
+        os.preadv(descriptor, [buffer], 0)
+for _ in range(6):
+    threading.Thread(target=read_repeatedly).start()
 """
 
 
@@ -33,3 +43,26 @@ def test_large_writes_from_a_mapping_succeed_beside_a_seek(make_cluster):
         stack.callback(cluster.kill, "node-0")
         assert [writer.wait(timeout=90) for writer in writers] == [0, 0, 0]
         assert all(path.read_bytes() == contents for path in targets)
+
+
+@contextlib.contextmanager
+def start_large_reads(cluster):
+    """Yields a process whose threads request more than the memory bound of their user."""
+    path = cluster.mounts[0] / "large"
+    path.write_bytes(bytes(8 * MIB))
+    initial_count = cluster.get_stats(0).get("split_call_count", 0)
+    with start_script(READ_IN_THREADS, path) as reader:
+        wait_until(lambda: cluster.get_stats(0).get("split_call_count", 0) > initial_count + 12)
+        yield reader
+
+
+def test_killed_threaded_reader_delays_no_other_read(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="1MiB")
+    path = cluster.mounts[0] / "small"
+    path.write_bytes(bytes(128 * KIB))
+    for _ in range(3):
+        with start_large_reads(cluster) as reader:
+            reader.kill()
+            # The split calls of its threads would expire at operation_timeout, after 55 s.
+            reader.wait(timeout=40)
+        assert path.read_bytes() == bytes(128 * KIB)

@@ -17,16 +17,6 @@ from system_calls import IORING_OP_WRITE, Ring, get_address, make_ring_entry
 IORING_OP_CLOSE = 19
 IOSQE_FIXED_FILE = 1
 
-READ_IN_THREADS = """
-import mmap, os, sys, threading
-def read_repeatedly():
-    buffer = mmap.mmap(-1, 1 << 30, mmap.MAP_PRIVATE)
-    descriptor = os.open(sys.argv[1], os.O_RDONLY)
-    while True:
-        os.preadv(descriptor, [buffer], 0)
-for _ in range(6):
-    threading.Thread(target=read_repeatedly).start()
-"""
 READ_RANDOM_PAGES = """
 import mmap, os, random, sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
@@ -34,21 +24,6 @@ mapping.madvise(mmap.MADV_RANDOM)
 while True:
     mapping[random.randrange(len(mapping))]
 """
-
-
-@mark_known_issue("the split calls of dead threads keep their memory until the RELEASE of their files")
-def test_killed_threaded_reader_delays_no_other_read(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, operation_timeout="20s")
-    large_path, small_path = cluster.mounts[0] / "large", cluster.mounts[0] / "small"
-    large_path.write_bytes(bytes(64 * MIB))
-    small_path.write_bytes(bytes(128 * KIB))
-    with start_script(READ_IN_THREADS, large_path) as reader:
-        wait_until(lambda: cluster.get_stats(0).get("split_call_count", 0) > 12)
-        reader.kill()
-        time.sleep(1)
-        start_time = time.monotonic()
-        small_path.read_bytes()
-        assert time.monotonic() - start_time < 10
 
 
 @mark_known_issue("the kernel sends no FLUSH for a direct descriptor")
