@@ -146,7 +146,7 @@ class CallTracker {
   const RequestLimit limit_;
   const KernelFeatures features_;
   CallTimer timer_{environment_.config.operation_timeout};
-  UserMemory user_memory_{environment_.runtime};
+  UserMemory user_memory_{environment_.runtime, UserMemory::kCapacity, UserMemory::kReserveCapacity};
   // Both by thread id.
   absl::flat_hash_map<uint32_t, std::shared_ptr<ThreadState>> threads_;
   absl::flat_hash_map<uint32_t, std::shared_ptr<SplitCall>> split_calls_;

@@ -1,6 +1,7 @@
 """The large calls of a user share inspection threads and memory, and must not block or fail each other."""
 
 import contextlib
+import os
 
 from client_scripts import start_script
 from harness import KIB, MIB, wait_until
@@ -66,3 +67,13 @@ def test_killed_threaded_reader_delays_no_other_read(make_cluster):
             # The split calls of its threads would expire at operation_timeout, after 55 s.
             reader.wait(timeout=40)
         assert path.read_bytes() == bytes(128 * KIB)
+
+
+def test_sendfile_succeeds_beside_large_reads(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="1MiB")
+    source, target, contents = cluster.mounts[0] / "source", cluster.mounts[0] / "target", os.urandom(MIB)
+    source.write_bytes(contents)
+    with start_large_reads(cluster), source.open("rb") as reader, target.open("wb") as writer:
+        for _ in range(5):
+            assert os.sendfile(writer.fileno(), reader.fileno(), 0, MIB) == MIB
+    assert target.read_bytes() == contents * 5

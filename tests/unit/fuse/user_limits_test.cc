@@ -100,5 +100,24 @@ TEST_F(UserLimitsTest, MemoryIsBoundedForEachUser) {
   EXPECT_TRUE(runtime_.run(memory.acquire(kUserId, kMiB, runtime_.get_time() + 1h)).ok());
 }
 
+TEST_F(UserLimitsTest, WritePayloadsHaveBoundedReserves) {
+  constexpr uint64_t kReserveCapacity = 2 * kMiB;
+  UserMemory memory(runtime_, 8 * kMiB, kReserveCapacity);
+  const Result<UserMemory::Permit> read_permit =
+      runtime_.run(memory.acquire(kUserId, 8 * kMiB, get_short_deadline()));
+  ASSERT_TRUE(read_permit.ok());
+  EXPECT_TRUE(memory.is_exhausted(kUserId));
+  EXPECT_ERROR(EIO, runtime_.run(memory.acquire(kUserId, kMiB, get_short_deadline())).status());
+  EXPECT_FALSE(memory.try_acquire(kUserId, kReserveCapacity + 1));
+
+  std::vector<std::optional<UserMemory::Permit>> permits;
+  for (const uint64_t size : {kReserveCapacity, kMiB, kMiB}) {
+    permits.push_back(memory.try_acquire(kUserId, size));
+    EXPECT_TRUE(permits.back());
+  }
+  EXPECT_FALSE(memory.try_acquire(kUserId, kReserveCapacity));
+  EXPECT_FALSE(memory.try_acquire(kUserId, UserMemory::kMinCountedSize));
+}
+
 }  // namespace
 }  // namespace gyrefs::fuse
