@@ -69,6 +69,8 @@ class CallTracker {
   }
   // Returns false if the READ `transfer` cannot be io_uring's continuation of a short read.
   Task<bool> may_continue_short_read(const Request& request, Transfer transfer);
+  // Returns false if io_uring cannot have sent the WRITE `request`.
+  Task<bool> may_be_ring_write(const Request& request);
   // Returns `error_number`, and logs `reason` the first time.
   Status refuse_call(const Request& request, int error_number, std::string_view reason);
   void add_split_call(const Request& request, SplitCall call);

@@ -465,6 +465,12 @@ Result<bool> is_first_ring_request(const CallerThread& thread, const Transfer& t
   return !candidates.empty() && candidates[0].match == MatchLevel::kExact;
 }
 
+Result<bool> is_ring_writer(const CallerThread& thread) {
+  ASSIGN_OR_RETURN(const SystemCall call, thread.get_untranslated_system_call());
+  return is_in_ring_write(thread, " fuse_")
+      .value_or(call.has_no_user_code || call.number == SYS_io_uring_enter);
+}
+
 Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, const Transfer& transfer) {
   ASSIGN_OR_RETURN(const SystemCall system_call, thread.get_system_call());
   if (!call.is_libaio) {

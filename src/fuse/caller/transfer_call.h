@@ -96,6 +96,9 @@ Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer
 // Returns true if the thread is submitting an io_uring entry whose first request is `transfer`.
 Result<bool> is_first_ring_request(const CallerThread& thread, const Transfer& transfer);
 
+// Returns true if io_uring has sent the WRITE for which the thread waits.
+Result<bool> is_ring_writer(const CallerThread& thread);
+
 // `transfer` has the file and the offset of the next request of the split `call`. Returns false if that call
 // has ended early, and `transfer` belongs to a later one.
 Result<bool> is_same_call(const CallerThread& thread, const TransferCall& call, const Transfer& transfer);

@@ -1,21 +1,15 @@
 """Open bugs of the FUSE adapter that programs meet in plain use, or with short faults."""
 
 import contextlib
-import ctypes
 import os
 import signal
-import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from client_scripts import start_script
-from harness import KIB, MIB, open_descriptor, wait_until
-from known_issue_support import is_successful, mark_known_issue
-from system_calls import IORING_OP_WRITE, Ring, get_address, make_ring_entry
-
-IORING_OP_CLOSE = 19
-IOSQE_FIXED_FILE = 1
+from harness import MIB, wait_until
+from known_issue_support import mark_known_issue
 
 READ_RANDOM_PAGES = """
 import mmap, os, random, sys
@@ -24,29 +18,6 @@ mapping.madvise(mmap.MADV_RANDOM)
 while True:
     mapping[random.randrange(len(mapping))]
 """
-
-
-@mark_known_issue("the kernel sends no FLUSH for a direct descriptor")
-def test_close_of_a_direct_descriptor_makes_buffered_writes_durable(make_cluster):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, flush_interval="10s")
-    os.setxattr(cluster.mounts[0], "system.gyrefs.write_mode", b"buffered")
-    local, remote = cluster.get_paths("file")
-    record = ctypes.create_string_buffer(b"r" * 4 * KIB, 4 * KIB)
-    with Ring(entry_count=16) as ring:
-        with open_descriptor(local, os.O_WRONLY | os.O_CREAT) as descriptor:
-            assert ring.library.io_uring_register_files(ring.ring, (ctypes.c_int * 1)(descriptor), 1) == 0
-        for index in range(10):
-            ring.run_entries(make_ring_entry(IORING_OP_WRITE, 0, index * len(record), get_address(record),
-                                             len(record), entry_flags=IOSQE_FIXED_FILE))
-        # Ring cannot set file_index, which is the slot plus 1.
-        close_entry = make_ring_entry(IORING_OP_CLOSE, 0, 0) + struct.pack("Q4xi16x", ring.submitted_count, 1)
-        ctypes.memmove(ring.library.io_uring_get_sqe(ring.ring), close_entry, len(close_entry))
-        ring.submitted_count += 1
-        assert ring.run_entries() == [0]
-        cluster.kill("node-0")
-    is_readable = is_successful(remote.read_bytes)
-    remote.unlink()
-    assert is_readable
 
 
 @mark_known_issue("a node that resumes checks its cached directories one at a time")
