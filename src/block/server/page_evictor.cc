@@ -1,6 +1,7 @@
 #include "block/server/page_evictor.h"
 
 #include "base/check.h"
+#include "base/guard.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
@@ -62,17 +63,19 @@ bool PageEvictor::is_complete(const Step& step) const {
   return step.size >= std::min(get_excess_bytes(), kMaxSize) || step.record_count >= kMaxRecordCount;
 }
 
-auto PageEvictor::plan_page(BucketId id, const KeyRange& range, const EntryHashes* hashes) const
-    -> std::optional<Plan> {
+auto PageEvictor::plan_page(BucketId id, const KeyRange& range, const EntryHashes* hashes,
+                            uint64_t max_size) const -> std::optional<Plan> {
   const MetadataIndex::Bucket& bucket = index_.get_bucket(id);
   std::optional<Plan> plan;
   EntryKey end_key = range.last;
   if (range.first > range.last) return plan;
   for (const auto& [key, entry] : bucket.get_entries(range)) {
     const PageDescriptor part = PageDescriptor::describe_entry(key, entry.version, entry.location.size);
-    const bool is_eligible =
-        (hashes == nullptr || hashes->contains(part.digest)) && part.record_bytes <= store_.get_unit_size();
-    if (plan && (!is_eligible || key > end_key || !can_merge(plan->page, part))) break;
+    const bool is_eligible = (hashes == nullptr || hashes->contains(part.digest)) &&
+                             part.record_bytes <= store_.get_unit_size() && part.size <= max_size;
+    if (plan && (!is_eligible || key > end_key || !can_merge(plan->page, part) ||
+                 plan->page.size + part.size > max_size))
+      break;
     if (!is_eligible) continue;
     if (plan) {
       plan->page.merge(part);
@@ -143,6 +146,22 @@ PageEvictor::Step PageEvictor::plan_next_buckets() {
   return step;
 }
 
+// On a full disk, a further sector for a page that has grown would leave another whole page in the log.
+void PageEvictor::plan_promoted_range(Step& step, const MetadataStore::PromotedRange& range,
+                                      const EntryHashes& hashes) {
+  uint64_t sector_count = range.sector_count;
+  for (const auto& [key, page] : index_.get_bucket(range.bucket).get_pages(range.keys))
+    sector_count -= std::min(sector_count, page.descriptor.get_sector_count());
+  KeyRange keys = range.keys;
+  while (std::optional<Plan> plan =
+             plan_page(range.bucket, keys, &hashes,
+                       GYREFS_GUARD(promoted_range_size) ? sector_count * kSectorSize : kInfinity)) {
+    sector_count -= plan->page.get_sector_count();
+    keys.first = plan->page.keys.last.get_successor();
+    add_plan(step, *std::move(plan));
+  }
+}
+
 Task<bool> PageEvictor::write_page(Plan& plan, std::span<const std::optional<std::string>> values) {
   std::string bytes;
   for (size_t index = 0; index < values.size(); ++index) {
@@ -200,25 +219,24 @@ Task<size_t> PageEvictor::run_step(Step step) {
   co_return stored_count;
 }
 
-// The entries of these ranges fit into the sectors that their promotion has freed. Each attempt leaves out
-// the entries that were written after the first one began, so it cannot fail for ever.
+// An attempt fails if an entry is written meanwhile. The last ones leave out such entries, so they cannot
+// fail for ever. That splits a page, whose parts need more sectors than the promotion has freed.
 Task<> PageEvictor::evict_promoted_ranges() {
+  constexpr int kMaxUnsplitAttemptCount = 8;
   const std::vector<MetadataStore::PromotedRange> ranges = store_.get_promoted_ranges();
   EntryHashes hashes;
-  for (const MetadataStore::PromotedRange& range : ranges) {
-    for (const auto& [key, entry] : index_.get_bucket(range.bucket).get_entries(range.keys))
-      hashes.insert(hash_entry(key, entry.version));
-  }
+  int attempt_count = 0;
   for (bool is_finished = false; !is_finished;) {
     co_await area_.wait_for_releases();
-    Step step;
-    for (const MetadataStore::PromotedRange& range : ranges) {
-      KeyRange keys = range.keys;
-      while (std::optional<Plan> plan = plan_page(range.bucket, keys, &hashes)) {
-        keys.first = plan->page.keys.last.get_successor();
-        add_plan(step, *std::move(plan));
+    if (attempt_count++ < kMaxUnsplitAttemptCount) {
+      hashes.clear();
+      for (const MetadataStore::PromotedRange& range : ranges) {
+        for (const auto& [key, entry] : index_.get_bucket(range.bucket).get_entries(range.keys))
+          hashes.insert(hash_entry(key, entry.version));
       }
     }
+    Step step;
+    for (const MetadataStore::PromotedRange& range : ranges) plan_promoted_range(step, range, hashes);
     const size_t plan_count = step.plans.size();
     is_finished = plan_count == 0 || co_await run_step(std::move(step)) == plan_count;
   }

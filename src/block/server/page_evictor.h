@@ -36,14 +36,17 @@ class PageEvictor {
   uint64_t get_page_size() const;
   bool can_merge(const PageDescriptor& first, const PageDescriptor& second) const;
   bool is_complete(const Step& step) const;
-  // Returns the next page of the entries in `range`. Given `hashes`, it takes only entries with one of them.
-  std::optional<Plan> plan_page(BucketId id, const KeyRange& range,
-                                const EntryHashes* hashes = nullptr) const;
+  // Returns the next page of the entries in `range`, of at most `max_size` bytes. Given `hashes`, it takes
+  // only entries with one of them.
+  std::optional<Plan> plan_page(BucketId id, const KeyRange& range, const EntryHashes* hashes = nullptr,
+                                uint64_t max_size = kInfinity) const;
   // Adds the adjacent pages that are not much larger, and that no plan of `step` has.
   void add_neighbors(Plan& plan, const Step& step) const;
   // Does nothing if the quota has no sectors for `plan`.
   void add_plan(Step& step, Plan plan);
   Step plan_next_buckets();
+  // Adds the pages that fit into the sectors which the promotion of `range` has freed.
+  void plan_promoted_range(Step& step, const MetadataStore::PromotedRange& range, const EntryHashes& hashes);
 
   // `values` are those of plan.records. Returns false if one of the parts is gone.
   Task<bool> write_page(Plan& plan, std::span<const std::optional<std::string>> values);

@@ -244,11 +244,12 @@ class FullPagedStoreTest : public testing::Test {
     paged_->start(simulator_.get_environment(), disk_, layout_.data_sector_count);
   }
   // Returns the number of objects after which calls would fail with ENOSPC.
-  Task<uint64_t> fill_store() {
+  Task<uint64_t> fill_store(size_t value_size = 400) {
     uint64_t owner = 0;
     while (!paged_->store.get_usage().is_nearly_full()) {
       for (int count = 0; count < 64; ++count)
-        EXPECT_OK(co_await paged_->merge(make_paged_key(1, owner++, 0), {1, 1}, std::string(400, 'v')));
+        EXPECT_OK(
+            co_await paged_->merge(make_paged_key(1, owner++, 0), {1, 1}, std::string(value_size, 'v')));
       co_await paged_->store.flush();
     }
     co_return owner;
@@ -294,6 +295,27 @@ TEST_F(FullPagedStoreTest, DeletionWorksOnAFullDiskAndReturnsAllSectors) {
   EXPECT_EQ(paged_->store.get_index().get_live_bytes(), 0);
   EXPECT_EQ(area.get_quota(), 0);
   EXPECT_EQ(area.get_free_count(), layout_.data_sector_count);
+}
+
+// Some pages outgrow their last sector, and no other one is free.
+TEST_F(FullPagedStoreTest, SlightGrowthOfRandomEntriesLeavesThemInTheirPages) {
+  constexpr uint64_t kChangeCount = 2000;
+  constexpr size_t kWriterCount = 32;
+  const uint64_t object_count = simulator_.run(fill_store(46));
+  const uint64_t initial_bytes = paged_->store.get_index().get_live_bytes();
+  const auto enlarge_entries = [&]() -> Task<> {
+    for (uint64_t count = 0; count < kChangeCount / kWriterCount; ++count) {
+      const StoreKey key = make_paged_key(1, simulator_.get_random_below(object_count), 0);
+      EXPECT_OK(co_await paged_->merge(key, {1, 2}, std::string(146, 'v')));
+      co_await paged_->store.flush();
+    }
+  };
+  std::vector<Task<>> writers;
+  writers.reserve(kWriterCount);
+  for (size_t index = 0; index < kWriterCount; ++index) writers.push_back(enlarge_entries());
+  simulator_.run(run_all(simulator_.get_driver(), std::move(writers)));
+  simulator_.run_for(1s);
+  EXPECT_LT(paged_->store.get_index().get_live_bytes(), initial_bytes + 4 * paged_->store.get_unit_size());
 }
 
 // Each write needs the page of its key, and the page of its object's tombstones.
