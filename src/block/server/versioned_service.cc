@@ -13,6 +13,11 @@ StoreKey get_promise_key(const StoreKey& key) {
   return key.with_space_and_index(key.space | StoreKey::kPromiseFlag, key.index);
 }
 
+// The top of the log is only for the transactions that free it (I11).
+bool may_overdraw(const proto::MetadataUsage& usage, MetadataUse use) {
+  return use == MetadataUse::kReclamation || !is_overfull(usage) || !GYREFS_GUARD(overdraft_limit);
+}
+
 }  // namespace
 
 VersionedService::VersionedService(const Environment& environment, rpc::RpcServer& server,
@@ -142,10 +147,11 @@ std::optional<uint64_t> VersionedService::admit_reservation(const Call& call) {
   const auto use = MetadataUse(call.request.metadata_use());
   const proto::MetadataUsage usage = store_.get_usage();
   // A transaction that waits for no other one would otherwise wait for ever.
-  const bool is_admitted = added_bytes <= get_reservable_bytes(usage, use)
-                               ? !is_out_of_space(usage, use, 0)
-                               : call.request.may_overdraw() && index.get_transaction_bytes(call.caller) ==
-                                                                    usage.transaction_reserved_bytes();
+  const bool admits_overdraft =
+      call.request.may_overdraw() && may_overdraw(usage, use) &&
+      index.get_transaction_bytes(call.caller) == usage.transaction_reserved_bytes();
+  const bool is_admitted =
+      added_bytes <= get_reservable_bytes(usage, use) ? !is_out_of_space(usage, use, 0) : admits_overdraft;
   if (!is_admitted && store_.is_newer(call.key, version)) return std::nullopt;
   return std::min(call.request.requested_surplus(),
                   get_max_surplus(usage, use, added_bytes, version.counter));

@@ -39,6 +39,13 @@ TEST_P(MetadataLevelTest, LargeTransactionOverdrawsBelowItsLevel) {
   EXPECT_TRUE(is_admitted(MetadataUse::kTransaction, 2 * unit_size_));
 }
 
+TEST_P(MetadataLevelTest, OverfullAreaAdmitsOnlyReclamations) {
+  fill_to_level(kTransactionLevel + 1);
+  EXPECT_TRUE(is_overfull(fetch_usage()));
+  EXPECT_FALSE(is_admitted(MetadataUse::kTransaction, 100));
+  EXPECT_TRUE(is_admitted(MetadataUse::kReclamation, 2 * unit_size_));
+}
+
 // Version 0.5.0 could fill a log up to kAntiEntropyLevel.
 TEST_P(MetadataLevelTest, DeadlockedLogHasSpaceForTheStepsOfARemoval) {
   fill_to_level(kAntiEntropyLevel);

@@ -1,0 +1,28 @@
+# Any transaction could overdraw the disk log
+
+Independent storage, feature and operator tests (model-labelled) [deadlocked a full file system](deadlocked-cluster-cannot-start.md) with calls whose [growth nothing had reserved](unreserved-metadata-growth.md).
+The limit of 58 units for transactions should have stopped them with space left for a removal.
+
+## Cause
+
+A transaction can be larger than the free space, so a block server admitted one at a time beyond that limit. It did so at any level and for any transaction.
+The permanent bytes therefore kept rising, at 30 to 100 transactions a second, until the log refused all writes.
+
+## Fix
+
+Beyond 58 units of permanent bytes, only a transaction with `allow_overdraft` is admitted. The metanode refuses unreserved growth at lower levels, so this limit is a second barrier:
+a caller that still grows the metadata waits, and a removal elsewhere ends that wait.
+
+| Rejected option | Reason |
+|---|---|
+| No overdraft at all without the mark | A rename can need 8 units for the copies of its pages. It would wait for ever in an area at 51 units. |
+| Admit only transactions that shrink the metadata | An unlink and a step of a truncation both grow it first. |
+| Mark only removals and replays | A flush holds the lock that the removal of its file needs. |
+| Delay the frees that split a range of the region table | It would stall the pending frees of a cluster that 0.5.0 has filled. Not tried. |
+
+The request's `MetadataUse` has one more value. Nothing changes below 58 units.
+
+## Tests
+
+`MetadataLevelTest.OverfullAreaAdmitsOnlyReclamations` fails without the guard `overdraft_limit`.
+`simulate --fill-and-delete` is the random test. With the behaviour of 0.5.0, 3 of its first 12 seeds failed: one reached 59 units, and in two a call waited for 60 s.
