@@ -15,6 +15,7 @@ add_test(NAME simulation_with_timeouts_and_request_leases
 add_test(NAME simulation_is_deterministic COMMAND simulate --seed 1000 --seeds 20 --check-determinism)
 add_test(NAME simulation_of_2000_nodes COMMAND simulate --forecast-nodes 2000)
 add_test(NAME simulation_of_700_nodes_with_full_metadata COMMAND simulate --fill-nodes 700)
+add_test(NAME simulation_of_a_full_file_system COMMAND simulate --seeds 12 --fill-and-delete)
 add_test(NAME simulation_with_acls COMMAND simulate --seed 11000 --seeds 30 --acls --delays)
 add_test(NAME simulation_with_a_spool COMMAND simulate --seed 12000 --seeds 100 --spool --lapses)
 add_test(NAME simulation_with_quotas COMMAND simulate --seed 9500 --seeds 60 --quotas --delays)
