@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic{'G', 'Y', 'R', 'E', 'D', 'I', 'S', 'K'};
 constexpr uint32_t kOldestFormatVersion = 1;
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = 6;
 // An added block server has no fixed index in the configuration. This bit and a hash of its name take the
 // place of one.
 constexpr uint32_t kAddedBit = uint32_t{1} << 31;

@@ -35,7 +35,8 @@ STOPPED_IMAGE_SHA256_BY_VERSION = {1: "97412db4cf3e53a731e05987173f50711523b51d8
                                    2: "0ccb8f730ac0940cdf6133d55407df9fd73192ea4d0d65e04fca6ef6df8210ce",
                                    3: "9f8ff5f1041f874974ee078661cca081b944e09fc8fe93e95070ed8559f1a9db",
                                    4: "99baa433b3d767e55bbdd841fb61a264813913b145a8e2fd3e40bad1a79d3580"}
-FORMAT_5_IMAGE_SHA256 = "c504a54dcbdd719a44a2ea7900049ac9152ee42d492f42b5f393867d552a0241"
+FEATURE_IMAGE_SHA256_BY_VERSION = {5: "c504a54dcbdd719a44a2ea7900049ac9152ee42d492f42b5f393867d552a0241",
+                                   6: "e1a02ca09584ed071426732b319b3d18a86e1d1f807ecde40ef588d5a9fd744b"}
 SECTOR_SIZE = 4 * KIB
 
 
@@ -89,9 +90,11 @@ def test_cleanly_stopped_image_is_intact_and_takes_a_quota_and_a_snapshot(make_c
 
 
 @pytest.mark.parametrize("lost_indices", [(), (0, 1)], ids=str)
-def test_image_of_format_5_keeps_its_snapshots_limits_and_policy(make_cluster, lost_indices):
+@pytest.mark.parametrize("version", FEATURE_IMAGE_SHA256_BY_VERSION)
+def test_image_keeps_its_snapshots_limits_and_policy(make_cluster, version, lost_indices):
     cluster = make_cluster(start=False)
-    extract_archive(cluster, IMAGE_DIRECTORY / "version-5.tar.xz", FORMAT_5_IMAGE_SHA256)
+    extract_archive(cluster, IMAGE_DIRECTORY / f"version-{version}.tar.xz",
+                    FEATURE_IMAGE_SHA256_BY_VERSION[version])
     cluster.up(nodes=2, address_generation=1, flush_interval="100ms")
     local, remote = cluster.mounts
     lost_names = [f"block-server-{index}" for index in lost_indices]

@@ -69,8 +69,8 @@ TEST_F(DiskFormatTest, OpenRefusesForeignData) {
 TEST_F(DiskFormatTest, OpenRefusesNewerFormat) {
   ASSERT_OK(format());
   for (const uint64_t offset : {DiskLayout::kSuperblockOffset, DiskLayout::kBackupSuperblockOffset})
-    disk_.write_now(offset + 8, "\x06");
-  expect_refusal("newer format version 6");
+    disk_.write_now(offset + 8, "\x07");
+  expect_refusal("newer format version 7");
 }
 
 // A newer release has stopped between the two writes of its migration.

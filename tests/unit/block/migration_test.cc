@@ -39,7 +39,7 @@ TEST(MigrationTest, SurvivesPowerLossAtAnyPoint) {
     ASSERT_OK(server.exit_status);
     ASSERT_EQ(simulator.run(cluster.clients.blocks.read(make_object_key(1))).value, "value");
     for (const uint64_t offset : kSuperblockOffsets)
-      ASSERT_EQ(server.disk.read_now(offset, kSectorSize).get_view()[kVersionOffset], 5);
+      ASSERT_EQ(server.disk.read_now(offset, kSectorSize).get_view()[kVersionOffset], 6);
   }
   EXPECT_EQ(simulator.run(read_stored_settings(simulator.get_environment(), server.disk, 0))->lease_duration,
             simulator.get_config().lease_duration);
