@@ -144,7 +144,14 @@ Task<> Node::run_incarnations() {
 
 void Node::start_serving(NodeInstance& instance) {
   instance_ = &instance;
-  if (session_ == kNoIncarnation) session_ = get_incarnation();
+  if (session_ == kNoIncarnation) {
+    session_ = get_incarnation();
+    if (!instance.get_context().membership.get_view().stamp.descends_from(previous_stamp_id_)) {
+      environment_.logger.warn(
+          "the disks have another history than before the expulsion, so all descriptors fail");
+      ++history_change_count_;
+    }
+  }
   silence_clock_.restart();
   set_kernel_cache_listener(listener_);
   set_lease_listener(lease_listener_);

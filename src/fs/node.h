@@ -39,6 +39,9 @@ class Node {
   Incarnation get_incarnation() const;
   // Returns the first incarnation of the session, or kNoIncarnation between an expulsion and the next join.
   Incarnation get_session() const { return session_; }
+  // Counts the sessions that have begun on disks which lack the history of the previous one, for example
+  // after the restore of images. An inode number may then name another file.
+  uint64_t get_history_change_count() const { return history_change_count_; }
   // Returns Member::join_id of that incarnation, or 0.
   uint64_t get_join_id() const;
   // Waits until the node has joined and the root directory exists.
@@ -154,6 +157,9 @@ class Node {
   NodeInstance* instance_ = nullptr;
   Incarnation session_ = kNoIncarnation;
   std::optional<Lapse> lapse_;
+  // The last stamp of the previous session.
+  StampId previous_stamp_id_;
+  uint64_t history_change_count_ = 0;
   SnapshotIds snapshot_ids_;
   SilenceClock silence_clock_{environment_};
   // Oldest first.

@@ -45,6 +45,7 @@ void Node::record_end_of_incarnation(NodeInstance& instance) {
 void Node::end_session() {
   const Lapse lapse = std::exchange(lapse_, std::nullopt).value();
   session_ = kNoIncarnation;
+  previous_stamp_id_ = lapse.stamp_id;
   environment_.logger.warn("incarnation {} was expelled; rejoining", lapse.holder.incarnation);
   environment_.count_event("expulsion_count");
   fail_calls();

@@ -65,7 +65,21 @@ RequestClass classify_request(const Request& request) {
   }
 }
 
+void FileReopener::fail_files_of_other_history() {
+  const uint64_t change_count = context_.node.get_history_change_count();
+  if (std::exchange(history_change_count_, change_count) == change_count) return;
+  incarnation_ = kNoIncarnation;
+  // The numbers of incarnations can recur too.
+  for (const auto& entry : context_.files.get_files()) {
+    OpenFileTable::OpenFile& file = *context_.files.find_file(entry.first);
+    file.can_be_reopened = false;
+    file.incarnation = file.handle.incarnation = kNoIncarnation;
+    file.announcement_handle.reset();
+  }
+}
+
 void FileReopener::start_reopening() {
+  fail_files_of_other_history();
   const Incarnation incarnation = context_.node.get_incarnation();
   if (std::exchange(incarnation_, incarnation) == incarnation) return;
   for (const InodeId inode : context_.files.list_inodes()) {
@@ -222,6 +236,7 @@ Task<Status> FileReopener::refresh_inode(InodeId inode) {
   }
   // The supervisor has dropped the pages, unless it was stopped too.
   co_await context_.cache.invalidate_pages(inode, kWholeRange);
+  fail_files_of_other_history();
   std::set<NodeReference> read_nodes;
   for (size_t index = 0; index < numbers.size(); ++index) {
     OpenFileTable::OpenFile* const file = context_.files.find_file(numbers[index]);

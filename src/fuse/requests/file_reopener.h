@@ -55,6 +55,8 @@ class FileReopener {
   }
 
  private:
+  // Makes all open files fail for good if fs::Node::get_history_change_count has risen.
+  void fail_files_of_other_history();
   Task<Status> admit_request(const Request& request);
   // For a SETLKW, which waits without a timeout, and fails with EINTR after its cancellation.
   Task<Status> admit_lock_wait(Request& request);
@@ -79,6 +81,7 @@ class FileReopener {
   const HandlerContext& context_;
   // Jobs have been started for all files that are not of this incarnation.
   Incarnation incarnation_ = kNoIncarnation;
+  uint64_t history_change_count_ = 0;
   // The inodes that are being refreshed, each with the event for the end of its job.
   std::map<InodeId, std::shared_ptr<Event>> jobs_;
   // Each running correction polls.
