@@ -305,6 +305,19 @@ void add_lock_result(const ProcessTree& tree, uint64_t key, const SearchedLock& 
   }
 }
 
+// A socket message or an io_uring instance can keep a lock without a descriptor in /proc. A running mount has
+// not seen its release, so the process that has requested it stands for the holder.
+void add_hidden_holder(const ProcessTree& tree, uint64_t key, const SearchedLock& lock,
+                       HolderSearchResult& result) {
+  const auto record = tree.get_records().find(lock.holder.process_id);
+  if (!lock.file_number || result.locks.contains(key) || record == tree.get_records().end() ||
+      !is_locker(record->second.identity, lock.holder))
+    return;
+  const FoundProcess locker{record->second.identity, record->second.name,
+                            fmt::format("inode {}", lock.holder.file.inode)};
+  result.locks[key] = {.first_holder = locker, .targets = tree.list_subtree(locker), .is_certain = false};
+}
+
 Result<HolderSearchResult> search_processes(const CallerThread& observer,
                                             const std::map<uint64_t, SearchedLock>& locks,
                                             const std::vector<FoundProcess>& signalled_processes) {
@@ -333,6 +346,7 @@ Result<HolderSearchResult> search_processes(const CallerThread& observer,
   }
   HolderSearchResult result;
   for (const auto& [key, users] : users_by_key) add_lock_result(tree, key, locks.at(key), users, result);
+  for (const auto& [key, lock] : locks) add_hidden_holder(tree, key, lock, result);
   for (const FoundProcess& process : signalled_processes)
     std::ranges::move(tree.list_subtree(process), std::back_inserter(result.survivors));
   return result;

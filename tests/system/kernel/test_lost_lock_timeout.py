@@ -10,8 +10,9 @@ import time
 
 import pytest
 from harness import find_agent_launcher_of, wait_until
-from lost_locks_support import (LOCK_STATEMENTS, MAP_STATEMENT, MKDIR_STATEMENT, OPEN_STATEMENT, Interpreter,
-                                drop_locks_of_first_node, find_holder_file)
+from known_issue_support import is_successful
+from lost_locks_support import (HIDE_STATEMENT, LOCK_STATEMENTS, MAP_STATEMENT, MKDIR_STATEMENT,
+                                OPEN_STATEMENT, Interpreter, drop_locks_of_first_node, find_holder_file)
 
 TIMEOUT_SECONDS = 2
 # The first child prints the id of its own child. Neither has the locked descriptor.
@@ -100,6 +101,14 @@ def test_holder_with_only_a_mapping_is_terminated(cluster, fault):
         drop_locks_of_first_node(cluster, fault)
         assert holder.process.wait(60) == -signal.SIGTERM
     (cluster.mounts[0] / "directory").mkdir()
+
+
+def test_locker_without_a_visible_descriptor_is_terminated(cluster):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"], HIDE_STATEMENT)
+        drop_locks_of_first_node(cluster, "expulsion")
+        assert holder.process.wait(60) == -signal.SIGTERM
+    wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
 
 
 @pytest.mark.parametrize("fault", ["expulsion", "kill"])

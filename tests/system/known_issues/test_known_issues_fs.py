@@ -8,6 +8,7 @@ import stat
 import subprocess
 
 import pytest
+from acl_support import ACCESS_ACL, encode_acl
 from harness import open_descriptor, wait_until
 from known_issue_fs_support import get_error_number
 from known_issue_support import mark_known_issue
@@ -58,3 +59,14 @@ def test_mount_point_can_be_removed_beside_a_copy_in_another_mount_namespace(mak
         container.stdout.readline()
         cluster.unmount(0)
         assert get_error_number(os.rmdir, cluster.mounts[0]) != errno.EPERM
+
+
+@mark_known_issue("the kernel reports no O_PATH descriptor, and answers from its cached ACL", strict=True)
+def test_path_descriptor_shows_the_removal_of_an_acl_by_another_node(make_cluster):
+    local_path, remote_path = make_cluster(nodes=2, block_servers=3, managers=1).get_paths("file")
+    os.mknod(remote_path)
+    os.setxattr(remote_path, ACCESS_ACL, encode_acl(users=[(1234, 6)]))
+    with open_descriptor(local_path, os.O_PATH) as descriptor:
+        os.getxattr(f"/proc/self/fd/{descriptor}", ACCESS_ACL)
+        os.removexattr(remote_path, ACCESS_ACL)
+        assert get_error_number(os.getxattr, f"/proc/self/fd/{descriptor}", ACCESS_ACL) == errno.ENODATA

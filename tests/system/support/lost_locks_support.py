@@ -40,6 +40,9 @@ for line in sys.stdin:
 LOCK_STATEMENTS = {"posix": "fcntl.lockf(lock, fcntl.LOCK_EX)", "ofd": "lock_description(lock)",
                    "flock": "fcntl.flock(lock, fcntl.LOCK_EX)"}
 OPEN_STATEMENT = "lock = os.open(f'{root}/lock', os.O_RDWR | os.O_CREAT)"
+# Only a message in a socket keeps the open file description.
+HIDE_STATEMENT = ("import socket; sockets = socket.socketpair(); "
+                  "socket.send_fds(sockets[0], [b'x'], [lock]); os.close(lock)")
 START_DAEMON_STATEMENT = "daemon = subprocess.Popen(command, stdout=sys.stderr)"
 DAEMONIZE_STATEMENT = "if os.fork(): os._exit(0)"
 MKDIR_STATEMENT = "os.mkdir(f'{root}/directory')"
