@@ -11,5 +11,7 @@ That assumption is meant for calls that the kernel has checked. The listing had 
 These queries and commands now use `read_exact_credentials`, which gives EPERM unless `/proc` confirms the request's ids. `snapshot list` needs search permission, as `.snapshots` does.
 To answer with the ids from `/proc` instead was rejected: for a kernel thread that acts for a remote user, those are root's.
 
+The first version also gave EPERM if the read of `/proc` timed out, so root was told "only root can" after a pause of the daemon. An independent test of the change, model-labelled, found that. It is now EIO.
+
 The cost is that only the mounter can run `inspect`, `quota` and `snapshot` through an overlay, and that each query reads `/proc`.
 Both tests of `test_query_permissions.py` fail with release 0.5.0.

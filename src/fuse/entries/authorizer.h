@@ -85,7 +85,8 @@ class Authorizer {
   }
 
   // Returns the complete credentials of the caller, without approvals, for a request that the kernel does not
-  // check. Fails with EPERM unless /proc confirms the ids of `request`, which overlayfs replaces.
+  // check. Fails with EPERM unless /proc confirms the ids of `request`, which overlayfs replaces,
+  // and with EIO if it cannot be read in time.
   Task<Result<fs::Credentials>> read_exact_credentials(const Request& request);
   // Checks `mask` (R_OK, W_OK, X_OK) on the inode of such a request.
   Task<Status> verify_query(const Request& request, int mask);
@@ -111,8 +112,6 @@ class Authorizer {
   // Returns false if /proc does not describe the caller, so that its privileges are assumed.
   Task<bool> complete_credentials(const Request& request, const AuthorizationScope& scope,
                                   fs::Credentials& caller);
-  // Returns nullopt unless /proc shows the ids of `request`.
-  Task<std::optional<fs::Credentials>> read_caller_credentials(const Request& request);
   Task<std::vector<NodeReference>> find_scope_nodes(const Request& request, const AuthorizationScope& scope);
   static bool needs_kernel_retry(const Request& request, const Status& status);
   Task<Status> run_check(const Request& request, Check check);

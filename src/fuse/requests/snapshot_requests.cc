@@ -27,8 +27,10 @@ Task<Result<std::string>> answer_snapshot_query(const HandlerContext& context, c
   // A listing of kSnapshotDirectoryName needs this permission too.
   CO_RETURN_IF_ERROR(co_await context.entries.get_authorizer().verify_query(request, X_OK));
   // The names in other projects are not for every user.
-  const bool lists_all =
-      request.inode == kRootInode && (co_await verify_administrator(context, request)).ok();
+  Status administrator_status = make_error(EPERM);
+  if (request.inode == kRootInode) administrator_status = co_await verify_administrator(context, request);
+  const bool lists_all = administrator_status.ok();
+  if (!lists_all && !has_error(administrator_status, EPERM)) co_return administrator_status;
   const auto list_snapshots = [](fs::FileSystem& file_system) {
     return file_system.get_snapshot_admin().fetch_snapshots();
   };
