@@ -12,6 +12,9 @@ The kernel answers `getxattr` from its cached ACL, and drops that only in a look
 
 The receiver only invalidates. The correction that follows a `chown` can need the kernel's inode lock, which a `setxattr` on that node holds while it waits for its own notices.
 
+The first version ignored a notice with the ACLs that the node already had, and with it its version, so an older notice that arrived later was accepted. An independent test, model-labelled, got 11 stale
+answers in 2,200 rounds of concurrent changes (`NodeTableTest.OlderNoticeOfAnAclIsIgnored`).
+
 A change of an ACL costs one more round trip to a token server, two for a directory, and one to each such node. It waits for the lapse of one that is silent.
 A file that is a mount point, an `O_PATH` descriptor of a file, and a FIFO are not reported to any node, and still show the earlier ACL until the next `stat`.
 

@@ -25,6 +25,15 @@ TEST(NodeTableTest, KeepsIdWhileFileGrowsAndUntilLastForget) {
   EXPECT_NE(nodes.add_lookup(grown, kFileLocation)->id, id);
 }
 
+TEST(NodeTableTest, OlderNoticeOfAnAclIsIgnored) {
+  Metrics metrics;
+  NodeTable nodes(metrics);
+  const NodeReference node = nodes.add_lookup(kFileAttributes, kFileLocation);
+  node->record_permissions(2, {.mode = kFileAttributes.mode}, "");
+  node->record_permissions(1, {.mode = kFileAttributes.mode, .access_acl = "removed"}, "");
+  EXPECT_EQ(node->attributes.access_acl, "");
+}
+
 TEST(NodeTableTest, GivesNewIdAfterTruncationAndIgnoresLateResult) {
   Metrics metrics;
   NodeTable nodes(metrics);
