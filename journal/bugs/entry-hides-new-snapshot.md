@@ -1,4 +1,4 @@
-# An entry that is added during a creation hides the snapshot (open)
+# An entry that is added during a creation hides the snapshot
 
 An independent operator test, model-labelled, found it.
 
@@ -11,8 +11,8 @@ the user's empty directory, which a backup would copy. It happens in the root an
 
 `SnapshotAdmin::create_snapshot` looks for a stored `.snapshots` only before it calls the leader, and `hides_snapshots` refuses that name only once the view has the snapshot. Up to 30 s can lie between the two.
 
-## Suggested fix
+## Fix
 
-Let the leader look the name up in the new snapshot before it commits `ready`, as `verify_directory` checks the project, and fail with ENOTEMPTY. The root needs that check too.
+Once every member has the view with the snapshot, the leader looks the name up again, and fails with ENOTEMPTY before it commits `ready`. That costs one request to the directory's metanode.
 
-Test: `test_entry_that_is_added_during_a_creation_hides_no_snapshot`, an expected failure.
+Tests: `test_entry_that_is_added_during_a_creation_hides_no_snapshot`, which was an expected failure, and `LeaderCommandTest.EntryThatIsAddedDuringACreationHidesNoSnapshot`.

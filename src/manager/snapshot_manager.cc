@@ -138,6 +138,7 @@ Task<Status> SnapshotManager::run_attempt(Incarnation sender, const proto::Creat
   const Status open_status = co_await run_round(members, round, context_.runtime.get_time() + gate_timeout);
   if (!id.ok()) co_return id.status();
   if (!open_status.ok()) co_return open_status;
+  CO_RETURN_IF_ERROR(co_await verify_no_hiding_entry(request.directory()));
   if (request.directory() != kRootInode && GYREFS_GUARD(snapshot_project_check))
     CO_RETURN_IF_ERROR(co_await verify_directory(*id, request.directory()));
   CO_RETURN_IF_ERROR(co_await commit_command(
@@ -171,6 +172,20 @@ Task<Result<cluster::SnapshotId>> SnapshotManager::add_snapshot(const proto::Cre
   round.set_epoch(snapshot->id);
   if (GYREFS_GUARD(snapshot_advance)) CO_RETURN_IF_ERROR(co_await run_round(members, round, deadline));
   co_return snapshot->id;
+}
+
+// An entry may have been added since the check of the requesting node. No member that has the view with the
+// snapshot adds one.
+Task<Status> SnapshotManager::verify_no_hiding_entry(InodeId directory) {
+  const fs::InodeReference inode = inodes_.get(directory);
+  proto::ReadEntriesRequest request;
+  request.set_begin(fs::make_key(fs::KeyPrefix::kName, std::string(fs::kSnapshotDirectoryName)));
+  request.set_end(request.begin() + '\0');
+  request.set_max_count(1);
+  const auto reply = co_await fs::call_metanode<proto::ReadEntriesReply>(context_, *inode, request);
+  co_return reply.ok() && !reply->values().empty()
+      ? make_error(ENOTEMPTY, "a stored entry would hide the snapshot")
+      : Status();
 }
 
 // A scan may have begun to remove the project since the check of the requesting node.

@@ -40,6 +40,7 @@ class SnapshotManager {
   // The rounds from the closure of the gates up to their opening.
   Task<Result<cluster::SnapshotId>> add_snapshot(const proto::CreateSnapshotRequest& request,
                                                  const Members& members, proto::SnapshotRoundRequest round);
+  Task<Status> verify_no_hiding_entry(InodeId directory);
   Task<Status> verify_directory(cluster::SnapshotId id, InodeId directory);
   // Returns the active members, once every other one is recovered.
   Task<Result<Members>> wait_for_recoveries(TimePoint deadline);

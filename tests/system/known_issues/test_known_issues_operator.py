@@ -12,7 +12,6 @@ from known_issue_support import is_successful, mark_known_issue
 from system_calls import open_on_failing_node
 
 
-@mark_known_issue("only the start of the command checks for a stored .snapshots entry", strict=True)
 def test_entry_that_is_added_during_a_creation_hides_no_snapshot(make_cluster):
     cluster = make_cluster(nodes=3, block_servers=3, managers=1)
     (cluster.mounts[0] / "file").touch()

@@ -1,5 +1,7 @@
 // A command for a snapshot or a quota limit takes effect at most once (I8), and not after its failure (I14).
 
+#include <sys/stat.h>
+
 #include "fs/snapshot/snapshot_admin.h"
 #include "simulation/quota_commands.h"
 #include "snapshot_fixture.h"
@@ -56,6 +58,16 @@ TEST_F(LeaderCommandTest, FailedCreationHasNoLaterEffect) {
   reader_.get_process().resume();
   simulator_.run_for(10s);
   EXPECT_THAT(fetch_snapshots(), testing::IsEmpty());
+}
+
+TEST_F(LeaderCommandTest, EntryThatIsAddedDuringACreationHidesNoSnapshot) {
+  simulator_.run_for(1s);
+  reader_.get_process().pause();
+  const auto creation = start_creation(administrator_, "s");
+  simulator_.run_for(200ms);
+  create_inode(writer_, kRootInode, ".snapshots", S_IFDIR);
+  reader_.get_process().resume();
+  EXPECT_TRUE(has_error(wait_for_status(creation), ENOTEMPTY));
 }
 
 TEST_F(LeaderCommandTest, FailedDeletionHasNoLaterEffect) {
