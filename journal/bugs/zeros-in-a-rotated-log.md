@@ -16,6 +16,9 @@ The check also ran before two suspensions, during which a correction could take 
 The check is the last step before the reply. A read-ahead fails, which the kernel ignores. A single page outside the write's range waits for the raise and its correction.
 One within that range goes only to a page fault, because failing those had [killed readers](raise-after-page-wait.md#fix).
 
+With `pread`, the tester's script then still found zeros once, in a read of exactly one page. Three further runs with 44,000 appends found none. We infer that the reader held the short page while it slept on the next one,
+where the splice barrier passes a thread. A short page now also waits for a pending READ of the next page. Four runs with 50,000 appends then found no zeros, which is too few to confirm that cause.
+
 ## Cost
 
 `sendfile`, `splice` and cached reads get EINTR more often while a local append races with a truncation.
@@ -26,4 +29,4 @@ By reading: a `splice` can take the page of such a fault just before the writer 
 
 ## Tests
 
-`KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.
+`KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage` and `FillsNoShortPageWhileTheNextPageIsLocked`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.

@@ -188,6 +188,13 @@ bool PageCacheTracker::has_pending_reads(InodeId inode) const {
   return state != states_.end() && !state->second.reads.empty();
 }
 
+bool PageCacheTracker::has_pending_read_at(InodeId inode, NodeId node_id, uint64_t offset) const {
+  const auto state = states_.find(inode);
+  return state != states_.end() && std::ranges::any_of(state->second.reads, [&](const PendingRead& read) {
+           return read.node_id == node_id && read.range.begin == offset;
+         });
+}
+
 void PageCacheTracker::restart_reads(InodeId inode) {
   const StateReference state = acquire_state(inode);
   for (PendingRead& read : state->reads) read.is_running = false;

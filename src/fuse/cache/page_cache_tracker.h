@@ -44,6 +44,7 @@ class PageCacheTracker {
   // once it has lasted for operation_timeout, and while an invalidation of `range` has.
   Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
   bool has_pending_reads(InodeId inode) const;
+  bool has_pending_read_at(InodeId inode, NodeId node_id, uint64_t offset) const;
   // Cancels the ReadFunction of each running READ of `inode`, and calls it again.
   void restart_reads(InodeId inode);
   // Fails the pending READs of `inode` that are longer than `length`, and began by `max_start_time`, with

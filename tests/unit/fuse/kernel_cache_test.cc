@@ -465,6 +465,28 @@ TEST_F(KernelCacheTest, FillsNoShortPageBelowAWriteThatWaitsForAnotherPage) {
   EXPECT_EQ(cached_.size, 10);
 }
 
+TEST_F(KernelCacheTest, FillsNoShortPageWhileTheNextPageIsLocked) {
+  Event next_page_read;
+  const auto read_next_page = [&]() -> Task<Reply> {
+    co_await next_page_read.wait();
+    co_return BufferList();
+  };
+  const auto read = []() -> Task<Reply> { co_return BufferList{Buffer::allocate(kFile.size)}; };
+  Event next_page_filled;
+  Event short_page_filled;
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(set_event_after(
+      cache_.read_pages(make_request(FUSE_READ), {kSectorSize, 2 * kSectorSize}, read_next_page),
+      &next_page_filled));
+  tasks.spawn(set_event_after(cache_.read_pages(make_request(FUSE_READ), {0, kSectorSize}, read),
+                              &short_page_filled));
+  simulator_.run_for(100ms);
+  EXPECT_FALSE(short_page_filled.is_set());
+  next_page_read.set();
+  simulator_.run_for(10ms);
+  EXPECT_TRUE(short_page_filled.is_set());
+}
+
 TEST_F(KernelCacheTest, RaisesSizeToEndOfAppendWithStaleOffset) {
   const Request request = make_request(FUSE_WRITE);
   ASSERT_OK(simulator_.run(cache_.finish_extension(request, node_, 0, 110, 510)));
