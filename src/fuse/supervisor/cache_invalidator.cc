@@ -178,9 +178,14 @@ void CacheInvalidator::unblock_pass(std::shared_ptr<Pass>& pass, const std::vect
   const std::vector<Range> ranges = pass->list_outdated_ranges(step);
   bool has_new_read = false;
   for (const PageRead& read : reads) {
-    if (read.node_id != step.node_id ||
-        std::ranges::none_of(ranges, [&](Range range) { return range.overlaps(read.range); }))
+    if (read.node_id != step.node_id) continue;
+    // A read-ahead can lock further pages for its next READ. The kernel ignores its failure, and reads single
+    // pages, which are omitted.
+    if (read.awaits_lease_check && read.range.get_length() > static_cast<uint64_t>(getpagesize())) {
+      write_reply(device_, read.unique, make_error(EIO)).IgnoreError();
       continue;
+    }
+    if (std::ranges::none_of(ranges, [&](Range range) { return range.overlaps(read.range); })) continue;
     has_new_read |= read.awaits_lease_check;
     if (!read.awaits_lease_check && ++blocking_poll_counts_[read.unique] >= kMaxBlockingPollCount)
       write_reply(device_, read.unique, make_error(EIO)).IgnoreError();

@@ -8,9 +8,11 @@ import random
 import re
 import signal
 import time
+from pathlib import Path
 
 from harness import MIB, open_descriptor, wait_until
 from metrics_support import METRICS_PORT, get_endpoints, send_request
+from page_readers import PageReader
 from process_control import stop_process_group
 
 SETTINGS = {"nodes": 2, "managers": 1, "block_servers": 3, "lease_duration": "2s",
@@ -89,3 +91,17 @@ def test_late_renewal_ends_none_of_many_processes_that_read_a_mapping(make_clust
                 os.kill(process_id, signal.SIGKILL)
             statuses = [os.waitpid(process_id, 0)[1] for process_id in process_ids]
     assert list(map(os.waitstatus_to_exitcode, statuses)) == [-signal.SIGKILL] * len(process_ids)
+
+
+def test_read_ahead_of_several_requests_blocks_no_invalidation(make_cluster):
+    cluster = make_cluster(**SETTINGS, fuse_request_size="128KiB")
+    device = cluster.mounts[0].stat().st_dev
+    Path(f"/sys/class/bdi/{os.major(device)}:{os.minor(device)}/read_ahead_kb").write_text("512")
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"old".ljust(MIB) * 4)
+    with PageReader(path) as blocked_reader, PageReader(path) as observer:
+        assert observer.run("mapping", 3 * MIB) == "old"
+        with stop_process_group(cluster.pids["node-0"]):
+            blocked_reader.start("mapping", MIB)
+            wait_until(lambda: observer.run("residency", 3 * MIB) == "absent")
+        assert blocked_reader.get_result() == "old"
