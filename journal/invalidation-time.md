@@ -48,4 +48,4 @@ The time is an estimate, so the product cannot assert it. It counts `late_invali
 A paused daemon's supervisor could report the end of its pass, which would shorten the wait. That was not built.
 
 An independent test, model-labelled, found that each new leader starts the wait again. With the maximum time and three restarts of the leader 15 s apart, a write failed with EIO after 55 s, where it had waited 4 s before this change.
-Three such nodes that were paused 19 s apart stalled a write for 40 s, because each delays the fence of the others. Committing the elapsed wait, like `lapse_clock`, should end the first. It was not built.
+Three such nodes that were paused 19 s apart stalled a write for 40 s, because each delays the fence of the others. Committing the elapsed wait, like `lapse_clock`, should end the first. It was not built, and `NextLeaderWaitsOnlyForTheRestOfTheGrantedTime` is an expected failure.

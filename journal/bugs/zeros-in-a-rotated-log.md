@@ -27,6 +27,9 @@ where the splice barrier passes a thread. A short page now also waits for a pend
 
 By reading: a `splice` can take the page of such a fault just before the writer drops it, and read the size just after the raise. That needs a mapping, a `splice`, a local append and a truncation of one page at once.
 
+An independent test, model-labelled, added a mapping to this load, before the wait for the next page. `sendfile` returned the padding of an earlier last page in 2 of 12 runs, and in 0 of 11 on the previous version.
+One such page was not the mapped one. Neither the cause nor a regression is established: a truncation also zeroes a page that is in the pipe of `sendfile`, as on a local disk.
+
 ## Tests
 
 `KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage` and `FillsNoShortPageWhileTheNextPageIsLocked`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.

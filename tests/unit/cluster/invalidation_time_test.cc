@@ -1,5 +1,7 @@
 // The time that the leader grants a node for emptying its kernel's caches.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/timeouts.h"
 #include "cluster_scenario.h"
 
@@ -66,6 +68,16 @@ TEST_P(InvalidationTimeTest, NextLeaderWaitsForTheGrantedTime) {
   get_leader().get_process().crash();
   node_.get_process().pause();
   expect_expulsion_after_granted_time();
+}
+
+// An expected failure: each leader waits for the whole time.
+TEST_P(InvalidationTimeTest, NextLeaderWaitsOnlyForTheRestOfTheGrantedTime) {
+  obtain_time(kMaxInvalidationTime);
+  node_.get_process().pause();
+  checker_.run_for(kMaxInvalidationTime);
+  get_leader().get_process().crash();
+  const Duration remaining_time = measure_time_to_fence(incarnation_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(remaining_time, kMaxInvalidationTime), "remaining_time");
 }
 
 TEST_P(InvalidationTimeTest, RequestThatReachesNoLeaderIsNotGranted) {
