@@ -1,4 +1,4 @@
-# A read-ahead of several READs blocks the invalidation at the end of a lease (open)
+# A read-ahead of several READs blocked the invalidation at the end of a lease
 
 Found by an independent test of the fixes, model-labelled. It is new with the [invalidation time](../invalidation-time.md).
 
@@ -20,10 +20,10 @@ The read-ahead must be larger than one FUSE request. With the default request si
 This follows from the code. Read-ahead locks all its pages, and [sends one READ at a time](../page-reads.md). `CacheInvalidator::unblock_pass` omits only the range of that READ, so its step waits for the next page.
 The deleted failure of READs after half of the margin had unlocked such pages. `Supervisor::end_lease` waits for the invalidation, and the READ for the next lease, until its timeout.
 
-## Suggested fix
+## Fix
 
-If a step stays blocked for `kReadAheadTimeout`, fail the READs of several pages of its node id, as `PageCacheTracker::invalidate_node` does. The kernel ignores that error.
+A blocked step fails the waiting READs of several pages of its node id. The kernel ignores that error, and reads single pages, which the step omits. It does so at once, because a delay would recur for each step of a large read-ahead.
 
-## Test
+## Tests
 
-`test_mapping_is_invalidated_behind_a_read_ahead_of_several_requests` is an expected failure, and passes with release 0.5.0.
+`test_mapping_is_invalidated_behind_a_read_ahead_of_several_requests` was an expected failure. `test_read_ahead_of_several_requests_blocks_no_invalidation` fails without the fix too.

@@ -14,8 +14,7 @@ and the kernel repeats a failed READ only once.
 The invalidation has steps of about 4 MiB, and a new thread continues at the blocked step. The limits on threads and time are deleted, because [the leader now waits](../invalidation-time.md) for a long invalidation.
 A READ that cannot be omitted, because the daemon is past its lease check, is failed only if it overlaps the blocked step in 32 polls. Before, one poll that met a running daemon there sufficed.
 
-The first version also stopped failing read-aheads. An independent test, model-labelled, showed that one of several requests then blocked the invalidation until its timeout, because it had locked pages without a READ.
-Mappings stayed stale, and the node did not resume. A blocked step now fails the READs of several pages, which the kernel ignores. `test_read_ahead_of_several_requests_blocks_no_invalidation` shows it.
+The first version also stopped failing read-aheads, which [blocked the invalidation](read-ahead-blocks-lease-end-invalidation.md).
 
 ## Cost
 

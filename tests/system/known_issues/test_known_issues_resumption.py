@@ -46,7 +46,6 @@ def create_sparse_file(path, size):
         file.truncate(size)
 
 
-@mark_known_issue("the invalidation waits for pages that read-ahead has locked for a later READ")
 def test_mapping_is_invalidated_behind_a_read_ahead_of_several_requests(make_cluster):
     cluster = make_cluster(nodes=2, managers=1, block_servers=3, fuse_request_size="128KiB",
                            operation_timeout="12s")
