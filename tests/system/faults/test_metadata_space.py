@@ -25,6 +25,10 @@ def get_report(cluster):
     return json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
 
 
+def get_max_metadata_use(cluster):
+    return max(disk["metadata_used_bytes"] or 0 for disk in get_report(cluster)["disks"])
+
+
 def add_attributes_until_full(path):
     with expect_error(errno.ENOSPC):
         for index in itertools.count():
@@ -76,6 +80,8 @@ def test_full_metadata_area_can_be_emptied(make_cluster, fault):
     for index, expected_contents in contents.items():
         assert (cluster.mounts[0] / str(index)).read_bytes() == expected_contents
         (cluster.mounts[1] / str(index)).unlink()
+    # The deletions run in the background, and a file can fit before they end.
+    wait_until(lambda: get_max_metadata_use(cluster) < KIB * KIB)
     wait_until(lambda: can_create_file(cluster.mounts[2] / "new"))
     assert len(fill_metadata(cluster.mounts[2] / "second")) > min(map(len, contents.values()))
     (cluster.mounts[2] / "second").unlink()
