@@ -115,7 +115,8 @@ Task<Status> FullTree::fill(fs::FileSystem& fs) {
 
 Task<Status> FullTree::add_snapshot(fs::FileSystem& fs) {
   const Status status = co_await create_snapshot(fs, kRootInode, std::to_string(++snapshot_count_));
-  co_return check_result(status, "the creation of a snapshot");
+  // Delayed nodes can make each attempt time out.
+  co_return check_result(has_error(status, EBUSY) ? Status() : status, "the creation of a snapshot");
 }
 
 Task<Status> FullTree::delete_snapshots(fs::FileSystem& fs) {
@@ -141,11 +142,11 @@ Task<Status> FullTree::change(fs::FileSystem& fs) {
 Task<Status> FullTree::apply_change(fs::FileSystem& fs, Change change) {
   switch (change) {
     case Change::kScanProject: {
-      const Status status = co_await run_scan(fs, directory_, proto::QuotaCommand::CREATE_PROJECT);
+      Status status = co_await run_scan(fs, directory_, proto::QuotaCommand::CREATE_PROJECT);
       CO_RETURN_IF_ERROR(check_result(status, "the creation of a project"));
-      if (!status.ok()) co_return Status();
-      co_return check_result(co_await run_scan(fs, directory_, proto::QuotaCommand::REMOVE_PROJECT),
-                             "the removal of a project");
+      if (status.ok()) status = co_await run_scan(fs, directory_, proto::QuotaCommand::REMOVE_PROJECT);
+      has_incomplete_scan_ = !status.ok();
+      co_return check_result(status, "the removal of a project");
     }
     case Change::kChargeInodes:
       if (name_ != "0") co_return Status();
@@ -209,7 +210,8 @@ Task<Status> FullTree::change_file(fs::FileSystem& fs, Change change, File& file
       if (status.ok()) file.name = new_name;
       co_return check_result(status, "rename");
     case Change::kLinkFiles:
-      co_return check_result((co_await fs.link(file.inode, directory_, new_name)).status(), "link");
+      status = (co_await fs.link(file.inode, directory_, new_name)).status();
+      co_return check_result(has_incomplete_scan_ && has_error(status, EXDEV) ? Status() : status, "link");
     default:
       status = co_await fs.unlink(directory_, file.name);
       if (status.ok()) file.inode = 0;

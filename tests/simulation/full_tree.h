@@ -75,6 +75,8 @@ class FullTree {
   std::vector<File> files_;
   std::vector<File> fragmented_files_;
   uint64_t fragmented_file_size_ = 0;
+  // The directory and some of its files are then in different projects.
+  bool has_incomplete_scan_ = false;
   TimePoint progress_time_;
 };
 
