@@ -26,10 +26,15 @@ The request's `MetadataUse` has one more value. Nothing changes below 58 units.
 
 `MetadataLevelTest.OverfullAreaAdmitsOnlyReclamations` fails without the guard `overdraft_limit`.
 `simulate --fill-and-delete` is the random test. With the behaviour of 0.5.0, 3 of its first 12 seeds failed: one reached 59 units, and in two a call waited for 60 s.
-With the fixes, 350 seeds stayed below 50 units. Two of the 100 with `--delays` met documented errors that the scenario did not expect at first: EXDEV for a link after
+With the fixes, none of 350 seeds reached 50 units. Two of the 100 with `--delays` met documented errors that the scenario did not expect at first: EXDEV for a link after
 a scan had ended with ENOSPC, and EBUSY for the creation of a snapshot.
 
 ## Open
 
 A live range of the region table can be up to 4 bytes larger than the mapping whose free has split it off, and its transactions are always admitted.
 By computation, the purge of a million such extents could exceed the levels on disks of 64 MiB. An attempt to show it did not finish writing its 1.5 million one-byte overwrites in 8 minutes.
+
+Seed 1259 of `--fill-and-delete --delays` reports a call of over 60 s, also without `overdraft_limit`, and no area exceeds 45 units in it. The cause is unknown. The scenario counts a whole scan as one call.
+
+With one of three disks down from the start, `df` stayed below 90% free for 60 s after all files were deleted, in 3 of 8 runs of a variant of `test_full_metadata_area_can_be_emptied`.
+The leader's estimate of that disk's page quota is a possible cause.
