@@ -47,5 +47,5 @@ The granted time is 1.3 to 4 times the estimate, less 0.25 s.
 The time is an estimate, so the product cannot assert it. It counts `late_invalidation_count`, and the leader asserts that it has waited. Processes that inherit a mapping after the last renewal are not covered.
 A paused daemon's supervisor could report the end of its pass, which would shorten the wait. That was not built.
 
-An independent test, model-labelled, found that each new leader starts the wait again. With the maximum time and three restarts of the leader 15 s apart, a write failed with EIO after 55 s, where it had waited 4 s before this change.
-Three such nodes that were paused 19 s apart stalled a write for 40 s, because each delays the fence of the others. Committing the elapsed wait, like `lapse_clock`, should end the first. It was not built, and `NextLeaderWaitsOnlyForTheRestOfTheGrantedTime` is an expected failure.
+An independent test, model-labelled, found that [each new leader started the wait again](bugs/leader-change-restarts-invalidation-time.md), which is fixed.
+Three nodes with the maximum time that were paused 19 s apart stalled a write for 40 s, because each delays the fence of the others. That stays.

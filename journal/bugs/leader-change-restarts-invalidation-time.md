@@ -1,4 +1,4 @@
-# Each new leader waits for a silent node's whole invalidation time (open)
+# Each new leader waited for a silent node's whole invalidation time
 
 Found by an independent test of the fixes, model-labelled, with default settings. It is new with the [invalidation time](../invalidation-time.md).
 
@@ -13,10 +13,19 @@ A silent node also delays the fence of every other member. With three such nodes
 
 This follows from the code. `LeaseTable::add_member` assumes a fresh lease in each term, and `get_invalidation_end` adds the whole time to it. The assertion in `base/timeouts.h` counts that time once.
 
-## Suggested fix
+## Fix
 
-Commit the elapsed part of the wait, as for `lapse_clock`.
+Once the lease has ended, the leader refuses renewals, and commits the rest of the wait each second with a reserved version. A later term renews no such lease, and waits only for that rest.
+Committing the elapsed time alone would be unsafe, because a renewal that the next leader knows nothing of could follow it.
 
-## Test
+## Cost
 
-`test_write_outlasts_restarts_of_the_leader_behind_a_silent_node` is an expected failure, and passes with release 0.5.0.
+A node that returns within its invalidation time now lapses and resumes, as in release 0.5.0. Each change of the leader repeats up to 1 s of the wait.
+
+## Left
+
+The delay of other fences stays. A member without a lease could be exempt from acknowledging a fence, but it may still apply a fenced node's request, and we have not shown that to be safe.
+
+## Tests
+
+`test_write_outlasts_restarts_of_the_leader_behind_a_silent_node` was an expected failure. `InvalidationTimeTest.NextLeadersWaitOnlyForTheRestOfTheGrantedTime` fails without the guard `remaining_invalidation_time`.

@@ -7,6 +7,16 @@
 #include "base/invariant.h"
 
 namespace gyrefs::cluster {
+namespace {
+
+// An InvalidationTime with this version belongs to a member whose lease has ended, and which no term renews.
+// Its duration is the rest of the wait.
+constexpr uint64_t kExpiredLeaseVersion = std::numeric_limits<uint64_t>::max();
+// A change of the leader repeats at most this much of that wait.
+constexpr Duration kRemainingTimeCommitInterval = 1s;
+constexpr const char* kExpiryReason = "its lease has expired";
+
+}  // namespace
 
 TimePoint MemberLease::get_invalidation_end() const {
   // A member gives up its lease only after the invalidation.
@@ -57,6 +67,10 @@ void LeaseTable::add_member(Incarnation incarnation, const ClusterView& view, Ep
   lease.acknowledged_epoch = acknowledged_epoch;
   lease.end = environment_.runtime.get_time() +
               add_drift_margin((is_manager ? timing_.leader : timing_.node).duration);
+  if (member.invalidation_time.version == kExpiredLeaseVersion) {
+    lease.end = environment_.runtime.get_time();
+    lease.expulsion_reason = kExpiryReason;
+  }
 }
 
 bool LeaseTable::is_renewing(Incarnation incarnation) const {
@@ -192,11 +206,11 @@ void LeaseTable::advance_renewal_ages(Duration elapsed) {
   term_age_ += elapsed;
   for (auto& [incarnation, lease] : members_) {
     lease.silence += elapsed;
-    if (now < lease.get_invalidation_end()) continue;
+    if (now < lease.end) continue;
     if (lease.is_superseded) request_expulsion(incarnation, "its process has joined again");
     const bool is_first_renewal = !lease.has_renewed && lease.role == MemberRole::kNode;
     if (lease.silence >= (is_first_renewal ? first_renewal_timeout_ : timing_.node.duration))
-      request_expulsion(incarnation, "its lease has expired");
+      request_expulsion(incarnation, kExpiryReason);
   }
   for (LeaseState& lease : disk_leases_) lease.silence += elapsed;
   disks_.advance_time(elapsed, members_.size());
@@ -204,6 +218,21 @@ void LeaseTable::advance_renewal_ages(Duration elapsed) {
 
 bool LeaseTable::is_ready_for_expulsion(const MemberLease& lease) const {
   return !lease.expulsion_reason.empty() && environment_.runtime.get_time() >= lease.get_invalidation_end();
+}
+
+std::optional<InvalidationTime> LeaseTable::find_new_invalidation_time(const MemberLease& lease,
+                                                                       InvalidationTime committed) const {
+  if (lease.has_uncommitted_invalidation_time()) return lease.requested_invalidation_time;
+  const TimePoint now = environment_.runtime.get_time();
+  if (lease.expulsion_reason.empty() || now < lease.end || is_ready_for_expulsion(lease) ||
+      !GYREFS_GUARD(remaining_invalidation_time))
+    return std::nullopt;
+  const Duration remaining_time =
+      std::max(lease.invalidation_time.duration - subtract_drift_margin(now - lease.end), Duration::zero());
+  if (committed.version == kExpiredLeaseVersion &&
+      committed.duration < remaining_time + kRemainingTimeCommitInterval)
+    return std::nullopt;
+  return InvalidationTime{remaining_time, kExpiredLeaseVersion};
 }
 
 Epoch LeaseTable::get_enforced_epoch() const {
@@ -223,7 +252,8 @@ bool LeaseTable::has_pending_changes(const ClusterView& view) const {
   return std::ranges::any_of(fences_,
                              [&](const auto& entry) { return entry.second.epoch <= enforced_epoch; }) ||
          std::ranges::any_of(members_, [&](const auto& entry) {
-           return is_ready_for_expulsion(entry.second) || entry.second.has_uncommitted_invalidation_time();
+           return is_ready_for_expulsion(entry.second) ||
+                  find_new_invalidation_time(entry.second, view.members.at(entry.first).invalidation_time);
          });
 }
 
@@ -233,11 +263,10 @@ void LeaseTable::update_view(ClusterView& view) const {
     if (fence.epoch <= enforced_epoch) view.members.at(incarnation).state = MemberState::kFenced;
   }
   for (const auto& [incarnation, lease] : members_) {
-    if (is_ready_for_expulsion(lease)) {
-      view.members.at(incarnation).state = MemberState::kExpelled;
-    } else if (lease.has_uncommitted_invalidation_time()) {
-      view.members.at(incarnation).invalidation_time = lease.requested_invalidation_time;
-    }
+    Member& member = view.members.at(incarnation);
+    if (is_ready_for_expulsion(lease)) member.state = MemberState::kExpelled;
+    member.invalidation_time =
+        find_new_invalidation_time(lease, member.invalidation_time).value_or(member.invalidation_time);
   }
   disks_.update_view(view);
 }
@@ -252,13 +281,13 @@ void LeaseTable::record_commit(const ClusterView& view) {
       // A new member starts with this view or a later one.
       if (lease == members_.end()) {
         add_member(incarnation, view, view.epoch);
-      } else {
+      } else if (member.invalidation_time.version != kExpiredLeaseVersion) {
         lease->second.invalidation_time = member.invalidation_time;
       }
     } else if (lease != members_.end()) {
       const TimePoint lease_end = lease->second.end;
       GYREFS_CHECK_INVARIANT(
-          I7, lease_end == TimePoint::min() || now >= lease_end + member.invalidation_time.duration);
+          I7, lease_end == TimePoint::min() || now >= lease_end + lease->second.invalidation_time.duration);
       const bool is_forced = lease->second.expulsion_reason != kLeaveReason;
       environment_.logger.log(is_forced ? spdlog::level::warn : spdlog::level::info,
                               "{} {} (incarnation {}) in epoch {}: {}",

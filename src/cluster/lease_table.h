@@ -43,14 +43,14 @@ struct MemberLease : LeaseState {
   std::string program_version;
   // That of its last renewal. See Membership::set_problem.
   std::string problem;
-  // The committed Member::invalidation_time, and the newest one that the member has requested.
+  // The committed time that follows `end`, and the newest one that the member has requested.
   InvalidationTime invalidation_time;
   InvalidationTime requested_invalidation_time;
 
   // Returns the time from which the member's kernel has no cached pages.
   TimePoint get_invalidation_end() const;
   bool has_uncommitted_invalidation_time() const {
-    return requested_invalidation_time.version > invalidation_time.version;
+    return expulsion_reason.empty() && requested_invalidation_time.version > invalidation_time.version;
   }
 };
 
@@ -116,6 +116,9 @@ class LeaseTable {
   Duration limit_grant(Duration duration, TimePoint leader_lease_end) const;
   bool have_most_nodes_renewed() const;
   bool is_ready_for_expulsion(const MemberLease& lease) const;
+  // Returns the Member::invalidation_time that is due for a commit in place of `committed`, if any.
+  std::optional<InvalidationTime> find_new_invalidation_time(const MemberLease& lease,
+                                                             InvalidationTime committed) const;
   // Returns the highest epoch that every active member, and every block server with a lease, has applied.
   Epoch get_enforced_epoch() const;
 

@@ -1,7 +1,5 @@
 // The time that the leader grants a node for emptying its kernel's caches.
 
-#include <gtest/gtest-spi.h>
-
 #include "base/timeouts.h"
 #include "cluster_scenario.h"
 
@@ -70,14 +68,19 @@ TEST_P(InvalidationTimeTest, NextLeaderWaitsForTheGrantedTime) {
   expect_expulsion_after_granted_time();
 }
 
-// An expected failure: each leader waits for the whole time.
-TEST_P(InvalidationTimeTest, NextLeaderWaitsOnlyForTheRestOfTheGrantedTime) {
+TEST_P(InvalidationTimeTest, NextLeadersWaitOnlyForTheRestOfTheGrantedTime) {
   obtain_time(kMaxInvalidationTime);
   node_.get_process().pause();
-  checker_.run_for(kMaxInvalidationTime);
-  get_leader().get_process().crash();
-  const Duration remaining_time = measure_time_to_fence(incarnation_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(remaining_time, kMaxInvalidationTime), "remaining_time");
+  const TimePoint start_time = simulator_.get_time();
+  for (int count = 0; count < 2; ++count) {
+    checker_.run_for(simulator_.get_random_duration(7s, 9s));
+    SimulatedProcess& leader = get_leader().get_process();
+    leader.crash();
+    leader.restart();
+  }
+  expect_expulsion_after_granted_time();
+  // The lease and the granted time take 21.3 s. Each failover adds an election and a commit interval.
+  EXPECT_LT(simulator_.get_time() - start_time, 30s);
 }
 
 TEST_P(InvalidationTimeTest, RequestThatReachesNoLeaderIsNotGranted) {
@@ -101,13 +104,14 @@ TEST_P(InvalidationTimeTest, NodeThatHasEmptiedItsCachesIsNotAwaited) {
   EXPECT_LT(measure_time_to_fence(incarnation_), 2s);
 }
 
-TEST_P(InvalidationTimeTest, NodeThatReturnsWithinTheGrantedTimeStaysActive) {
+TEST_P(InvalidationTimeTest, NodeThatReturnsEndsTheWaitByEmptyingItsCaches) {
   obtain_time(10s);
   node_.get_process().pause();
   checker_.run_for(8s);
+  ASSERT_TRUE(is_node_active());
   node_.get_process().resume();
-  checker_.run_for(20s);
-  EXPECT_EQ(get_expulsion_count(), 0);
+  EXPECT_LT(measure_time_to_fence(incarnation_), 2s);
+  EXPECT_EQ(listener_.end, TimePoint::min());
 }
 
 TEST_P(InvalidationTimeTest, MemberThatWaitsForTheSilentNodeIsNotExpelled) {
@@ -132,6 +136,11 @@ TEST_P(InvalidationTimeTest, GrantedTimeIsAwaitedAfterRandomRequestsAndFaults) {
                        simulator_.get_random_duration(0s, simulator_.get_random_bool(0.5) ? 2ms : 600ms));
   }
   node_.get_process().pause();
+  checker_.run_until([&] { return !is_node_active(); }, simulator_.get_random_duration(0s, 20s));
+  if (MemberProcess* leader = cluster_.find_leader(); leader != nullptr && is_node_active()) {
+    leader->get_process().crash();
+    leader->get_process().restart();
+  }
   expect_expulsion_after_granted_time();
 }
 

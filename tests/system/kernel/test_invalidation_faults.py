@@ -1,4 +1,4 @@
-"""Open bugs of the invalidation at the end of a lease. Each test asserts the right result."""
+"""The invalidation at the end of a lease, beside a large read-ahead or restarts of the leader."""
 
 import contextlib
 import os
@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import MIB, open_descriptor, wait_until
-from known_issue_support import is_successful, mark_known_issue
+from known_issue_support import is_successful
 
 READ_ON_REQUEST = """
 import mmap, os, sys
@@ -65,7 +65,6 @@ def test_mapping_is_invalidated_behind_a_read_ahead_of_several_requests(make_clu
         assert poller.process.stdout.read() is None
 
 
-@mark_known_issue("each new leader waits for the whole invalidation time again")
 def test_write_outlasts_restarts_of_the_leader_behind_a_silent_node(make_cluster):
     cluster = make_cluster(nodes=2, managers=1, block_servers=3, lease_duration="2s", operation_timeout="20s")
     survivor_mount, silent_mount = cluster.mounts
