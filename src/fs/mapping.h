@@ -23,7 +23,7 @@ constexpr uint64_t estimate_extent_mapping_size(uint64_t payload_size) {
 
 // The most mappings in a GetMapReply.
 constexpr uint32_t kMaxMapReplyCount = 256;
-// The most ranges in a GetAllocationReply.
+// The most holes that the last record of a fallocate preallocates.
 constexpr size_t kMaxUnallocatedRangeCount = 32;
 
 // The contents of a file range.

@@ -9,8 +9,10 @@
 namespace gyrefs::fs {
 namespace {
 
-// Upper bound of the bytes of the entries for one reply of the metanode.
-constexpr uint64_t kMaxStepSize = kMaxUnallocatedRangeCount * 64;
+// Upper bound of the bytes of the entries of the last record of a call.
+constexpr uint64_t kMaxStepSize = kMaxUnallocatedRangeCount * kMaxMappingSize;
+// The most holes that an earlier record preallocates.
+constexpr uint64_t kMaxStepHoleCount = 1024;
 // zero_range reserves a range up to this size without counting its allocated bytes first.
 constexpr uint64_t kMaxDoublyReservedSize = kMiB;
 
@@ -139,13 +141,26 @@ Task<Result<Preallocator::MissingSpace>> Preallocator::try_to_complete(InodeRefe
 
 Task<Status> Preallocator::run_steps(InodeReference inode, Range range, UnusedExtents& unused) {
   while (!range.is_empty() && !unused.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto reservation, co_await reserve_metadata(*inode));
+    // The reservation of a step takes about three units of a disk log, which a full file system may not have.
+    const uint64_t max_hole_count =
+        context_.blocks.get_page_space().free_bytes < context_.blocks.get_step_size()
+            ? kMaxUnallocatedRangeCount
+            : std::clamp<uint64_t>(context_.blocks.get_step_size() / (2 * kMaxMappingSize),
+                                   kMaxUnallocatedRangeCount, kMaxStepHoleCount);
+    CO_ASSIGN_OR_RETURN(const auto reservation,
+                        co_await admission_.reserve_for_write(block::MetadataUse::kGrowth, inode->id,
+                                                              max_hole_count * kMaxMappingSize));
     CO_ASSIGN_OR_RETURN(const token::TokenPin pin, co_await writer_.pin_for_logging(inode, range));
     co_await flusher_.flush(inode);
-    CO_ASSIGN_OR_RETURN(const auto allocation, co_await fetch_allocation(context_, *inode, range));
+    CO_ASSIGN_OR_RETURN(auto allocation, co_await fetch_allocation(context_, *inode, range));
+    MappingMessages& holes = *allocation.mutable_unallocated_ranges();
+    if (const int count = static_cast<int>(max_hole_count); holes.size() > count) {
+      allocation.set_end(holes[count].offset());
+      holes.DeleteSubrange(count, holes.size() - count);
+    }
     const Range step{std::exchange(range.begin, allocation.end()), allocation.end()};
     CO_RETURN_IF_ERROR(co_await admission_.admit_write(inode));
-    co_await log_preallocations(inode, step, assign_space(allocation.unallocated_ranges(), unused));
+    co_await log_preallocations(inode, step, assign_space(holes, unused));
   }
   co_return Status();
 }

@@ -54,12 +54,8 @@ Task<Result<proto::GetAllocationReply>> find_unallocated_ranges(const LockedInod
     reply.set_end(range.end);
     co_return reply;
   }
-  std::vector<Range> gaps = allocated.get_gaps(range);
-  if (gaps.size() > kMaxUnallocatedRangeCount) {
-    range.end = gaps[kMaxUnallocatedRangeCount].begin;
-    gaps.resize(kMaxUnallocatedRangeCount);
-  }
-  for (const Range& gap : gaps) Mapping{.range = gap}.serialize(*reply.add_unallocated_ranges());
+  for (const Range& gap : allocated.get_gaps(range))
+    Mapping{.range = gap}.serialize(*reply.add_unallocated_ranges());
   for (const Range& part : preallocated.get_ranges(range))
     Mapping{.range = part}.serialize(*reply.add_preallocated_ranges());
   reply.set_end(range.end);

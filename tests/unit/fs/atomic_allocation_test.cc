@@ -59,6 +59,17 @@ TEST_P(LargeOverwriteTest, ReplacesTheEntriesInBoundedTransactions) {
 
 INSTANTIATE_TEST_SUITE_P(Crash, LargeOverwriteTest, testing::Bool());
 
+TEST_F(FragmentedFileTest, AllocationCoversHundredsOfHolesWithEachCommit) {
+  constexpr uint64_t kHoleCount = 5000;
+  write_fragments(kHoleCount);
+  const FileHandle file = writer_.get_handle(inode_);
+  const uint64_t batch_count = simulator_.get_counter_total("metanode_batch_count");
+  ASSERT_OK(
+      writer_.run([&](FileSystem& fs) { return fs.allocate(file, {0, contents_.size()}, false, true); }));
+  EXPECT_LT(simulator_.get_counter_total("metanode_batch_count") - batch_count, kHoleCount / 200);
+  EXPECT_TRUE(observer_.read_file(inode_) == contents_);
+}
+
 TEST_F(FragmentedFileTest, PunchEndsThePreallocationsOfManyHoles) {
   write_fragments(5000);
   const FileHandle file = writer_.get_handle(inode_);
