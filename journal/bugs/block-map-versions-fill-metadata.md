@@ -26,3 +26,4 @@ four times the real growth, so such a call can get ENOSPC although it would just
 ## Open
 
 The free sectors that a call counts on are not reserved. If other calls take them, a truncation waits, but the flush of a hole punch or an overwrite goes on. The same holds for a snapshot that is created between the estimate and the commit.
+A buffered write does not reserve the version of its file's header.

@@ -33,3 +33,4 @@ It now also erases whenever the free sectors of a disk are less than twice its m
 
 A live range of the region table takes about 14 bytes, and a mapping 10. So the last row of the table is a lasting growth of 4 bytes for each extent, until the other file is deleted or the region is compacted.
 With 205,000 such extents it was 17 units. A shorter value in the region table would end that, but changes the disk format.
+`DeletionOfManyInterleavedExtentsDoesNotExhaustTheMetadataSpace` is the expected failure.

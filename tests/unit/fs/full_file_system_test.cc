@@ -1,4 +1,5 @@
 // Changes on a file system whose data and metadata areas are full (I11).
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "file_system_fixture.h"
@@ -67,12 +68,12 @@ class FullFileSystemTest : public testing::Test {
     return inode;
   }
 
-  // Gives the bytes of new extents to the two `files` in turn.
-  Task<Status> interleave_files(std::array<InodeId, 2> files) {
+  // Gives the bytes of new extents to the two `files` in turn. Each step gives each file 2,048 mappings.
+  Task<Status> interleave_files(std::array<InodeId, 2> files, uint64_t step_count) {
     constexpr uint64_t kPieceSize = 8;
     constexpr uint64_t kStepSize = 4096 * kPieceSize;
     InodeOwner& owner = node_.get_instance().get_owner();
-    for (uint64_t offset = 0; offset < 30 * kStepSize; offset += kStepSize) {
+    for (uint64_t offset = 0; offset < step_count * kStepSize; offset += kStepSize) {
       CO_ASSIGN_OR_RETURN(const auto extents,
                           co_await get_context().extents.write(Buffer::allocate_zeroed(kStepSize)));
       get_context().extents.commit(extents);
@@ -218,13 +219,23 @@ TEST_F(FullFileSystemTest, PurgeFreesItsEarlierSteps) {
 // Each free splits a live range of the region table.
 TEST_F(FullFileSystemTest, DeletionErasesTheMappingsThatItHasFreed) {
   const std::array files{node_.create_file("file"), node_.create_file("other")};
-  ASSERT_OK(node_.run([&](FileSystem&) { return interleave_files(files); }));
+  ASSERT_OK(node_.run([&](FileSystem&) { return interleave_files(files, 30); }));
   fill_file_system();
   EXPECT_OK(unlink_name("file"));
   finish_background_work();
   EXPECT_OK(unlink_name("other"));
   expect_space_for_creation();
   expect_bounded_growth(8);
+}
+
+// An expected failure: a live range of the region table is larger than the mapping whose free adds it.
+TEST_F(FullFileSystemTest, DeletionOfManyInterleavedExtentsDoesNotExhaustTheMetadataSpace) {
+  const std::array files{node_.create_file("file"), node_.create_file("other")};
+  ASSERT_OK(node_.run([&](FileSystem&) { return interleave_files(files, 100); }));
+  fill_file_system();
+  EXPECT_OK(unlink_name("file"));
+  run_until([&] { return was_exhausted_; }, TestNode::kTimeLimit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_exhausted_), "was_exhausted_");
 }
 
 TEST_F(FullFileSystemTest, DeletedFileKeepsItsBlockMapForASnapshot) {
