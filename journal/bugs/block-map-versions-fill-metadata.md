@@ -15,15 +15,25 @@ converted any number of mappings under a fixed reservation, and the compactor ke
 - The compactor relocates bytes, and stores no version of them.
 - `snapshot delete` takes the inode number of the directory from the kernel's cache.
 
-**Cost:** with a snapshot, and with fewer free sectors on a disk than twice its metadata, each of those calls first asks the metanode, once for each 1,024 mappings. The estimate is 16 bytes for each mapping, up to
-four times the real growth, so such a call can get ENOSPC although it would just have fitted. `GetAllocationRequest` and its reply have new fields. The disk format has none.
+**Cost:** with a snapshot, and with fewer free sectors on a disk than twice its metadata, each of those calls first asks the metanode, once for each 1,024 mappings. The estimate is 5 bytes for each mapping, up to
+twice the real growth, and only half of the free sectors count, so such a call can get ENOSPC although it would just have fitted. `GetAllocationRequest` and its reply have new fields. The disk format has none.
 
 ## Test
 
 `FullFileSystemTest.DeletedFileKeepsItsBlockMapForASnapshot` allows 4 versions, where the conversion stores 80,000. `CallWhoseVersionsDoNotFitIsRefusedBeforeItsCommit` fails with
 `GYREFS_DISABLED_GUARD=version_reservation`.
 
+## Two mistakes of the first fix
+
+An independent test of the fix, model-labelled, found both.
+
+| Result | Cause | Fix | Test |
+|---|---|---|---|
+| 1,900 dirty writes to files with large ACLs still stopped the cluster, with `flush_interval = "10s"`. | Each call counted on the same free sectors, and reserved nothing. | The header's version is always reserved, also by a buffered write. A fraction of the free sectors costs that fraction of two units. | `EachDirtyWriteReservesTheVersionOfItsHeader` |
+| The truncation of 600,000 extents gave ENOSPC with 18% free. | The estimate was 16 bytes for each mapping, and the growth 2.4. | 5 bytes | `TruncationUnderASnapshotSucceedsIfItsVersionsFitIntoFreeSectors` |
+
+The first test fails without the guard `version_reservation`, and the second with 16 bytes.
+
 ## Open
 
 The free sectors that a call counts on are not reserved. If other calls take them, a truncation waits, but the flush of a hole punch or an overwrite goes on. The same holds for a snapshot that is created between the estimate and the commit.
-A buffered write does not reserve the version of its file's header.

@@ -4,6 +4,7 @@
 
 #include "fs/client/file_reader.h"
 #include "fs/snapshot/snapshot_gate.h"
+#include "fs/snapshot/version_space.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -47,8 +48,12 @@ Task<Result<std::optional<uint64_t>>> BufferedWriter::try_to_buffer(InodeReferen
     if (!is_frequent || !co_await pin_and_cover(inode, offset, size)) co_return std::nullopt;
   }
 
+  // A buffered write replaces no mapping, but it may be the first change of the header after a snapshot.
+  auto version_space = co_await reserve_for_versions(context_, inode, Range());
+  if (!version_space.ok()) co_return std::nullopt;
   const std::shared_ptr<BufferedBatch> batch = co_await buffer_.reserve_batch(inode->id, std::move(data));
   if (batch == nullptr) co_return std::nullopt;
+  batch->reservation.merge(*std::move(version_space));
   SnapshotGate::Pass pass = co_await context_.snapshot_gate.acquire_pass();
   std::optional<CoveredRange> covered = co_await pin_and_cover(inode, offset, size);
   const Status status = covered ? co_await admission_.admit_write(inode, checked_mode) : Status();

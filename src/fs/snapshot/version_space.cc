@@ -4,6 +4,18 @@
 #include "fs/client/metanode_client.h"
 
 namespace gyrefs::fs {
+namespace {
+
+// Returns how many of `byte_count` bytes a call reserves in the disk log, if `available_bytes` fit into free
+// sectors. Those cannot be reserved, and all calls count on the same ones. So a call that takes a fraction of
+// them reserves that fraction of two units, which bounds the sum of the fractions.
+uint64_t get_reserved_part(uint64_t byte_count, uint64_t available_bytes, uint64_t unit_size) {
+  const uint64_t page_bytes = std::min(byte_count, available_bytes);
+  const uint64_t divisor = std::max<uint64_t>(1, available_bytes / (2 * unit_size));
+  return byte_count - page_bytes + page_bytes / divisor;
+}
+
+}  // namespace
 
 Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext& context,
                                                               InodeReference inode, Range range) {
@@ -35,8 +47,10 @@ Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext&
     header_bytes = reply->header_version_bytes();
     range.begin = reply->end();
   } while (!range.is_empty() && mapping_bytes <= max_byte_count);
-  if (mapping_bytes + header_bytes <= available_bytes) co_return block::MetadataReservation();
-  const std::map<InodeId, uint64_t> growth{{inode->id, mapping_bytes + header_bytes - available_bytes}};
+  const uint64_t byte_count =
+      header_bytes + get_reserved_part(mapping_bytes, available_bytes, context.blocks.get_step_size());
+  if (byte_count == 0) co_return block::MetadataReservation();
+  const std::map<InodeId, uint64_t> growth{{inode->id, byte_count}};
   auto reservation = co_await context.metadata_admission.reserve_for_objects(growth);
   // A disk reports no free sectors while its log is nearly full, which may have ended during the wait.
   if (!reservation.ok() && context.blocks.get_page_space().free_bytes > 2 * space.free_bytes)

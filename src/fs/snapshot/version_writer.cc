@@ -7,6 +7,9 @@ namespace {
 
 // The bytes by which a stored version exceeds the live entry: its death, its birth and their framing.
 constexpr uint64_t kVersionOverhead = 16;
+// The same in a page with other mapping versions, whose delta encoding leaves 2 to 4 bytes. The reservation
+// of the estimate takes at least twice as much space.
+constexpr uint64_t kEncodedMappingVersionOverhead = 5;
 // A registration, as a pending entry or as an entry of the root directory.
 constexpr uint64_t kRegistrationSize = 64;
 
@@ -88,7 +91,7 @@ uint64_t estimate_mapping_versions(const LockedInode& inode, const std::vector<M
   const auto is_covered = [&](const Mapping& mapping) {
     return inode.snapshots.covers_live_entry(mapping.birth);
   };
-  return kVersionOverhead * std::ranges::count_if(mappings, is_covered);
+  return kEncodedMappingVersionOverhead * std::ranges::count_if(mappings, is_covered);
 }
 
 uint64_t estimate_header_version(const LockedInode& inode) {

@@ -19,7 +19,7 @@ Task<Status> preserve_extended_attribute(LockedInode& inode, InodeChange& change
 // The stored header is being replaced by `inode.record`, which gets its birth.
 void preserve_header(LockedInode& inode, InodeChange& change);
 
-// Both return an upper bound of the bytes that the replacement of the stored `mappings`, or of the header,
+// Both estimate the bytes that the replacement of the stored `mappings`, or of the header,
 // adds as versions.
 uint64_t estimate_mapping_versions(const LockedInode& inode, const std::vector<Mapping>& mappings);
 uint64_t estimate_header_version(const LockedInode& inode);

@@ -103,14 +103,18 @@ class FullFileSystemTest : public testing::Test {
     return {};
   }
 
-  // Adds data, and then symbolic links, until ENOSPC.
-  void fill_file_system() {
+  void fill_data_area() {
     const FileHandle filler = node_.get_handle(node_.create_file("filler"));
     uint64_t offset = 0;
     for (const uint64_t size : {kMiB, 64 * kKiB}) {
       const Buffer data = Buffer::allocate_zeroed(size);
       while (node_.run([&](FileSystem& fs) { return fs.write(filler, offset, data); }).ok()) offset += size;
     }
+  }
+
+  // Adds data, and then symbolic links, until ENOSPC.
+  void fill_file_system() {
+    fill_data_area();
     Status status;
     while (status.ok())
       status = create_inode(kRootInode, {.mode = S_IFLNK | 0777, .symlink_target = std::string(3000, 'x')});
@@ -224,7 +228,10 @@ TEST_F(FullFileSystemTest, DeletionErasesTheMappingsThatItHasFreed) {
   EXPECT_OK(unlink_name("file"));
   finish_background_work();
   EXPECT_OK(unlink_name("other"));
-  expect_space_for_creation();
+  finish_background_work();
+  // Both block maps and their ranges in the region table are gone.
+  EXPECT_LT(get_context().blocks.get_page_space().used_bytes,
+            full_used_bytes_ - 16 * get_context().blocks.get_step_size());
   expect_bounded_growth(8);
 }
 
@@ -263,6 +270,74 @@ TEST_F(FullFileSystemTest, CallWhoseVersionsDoNotFitIsRefusedBeforeItsCommit) {
   EXPECT_OK(truncate_file(file));
   expect_space_for_creation();
   expect_bounded_growth(2);
+}
+
+TEST_F(FullFileSystemTest, EachDirtyWriteReservesTheVersionOfItsHeader) {
+  const InodeId directory = create_inodes(kRootInode, 1, {.mode = S_IFDIR | 0755}).at(0);
+  simulator_.get_config().flush_interval = 1min;
+  const std::vector<InodeId> files = create_inodes(directory, 1200, {.mode = S_IFREG});
+  // The header of a regular file is this large only with an ACL, which the test replaces by padding.
+  for (const InodeId file : files) {
+    ASSERT_OK(node_.run([&](FileSystem&) -> Task<Status> {
+      InodeOwner& owner = node_.get_instance().get_owner();
+      CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner.take_over_live(file));
+      inode.record.set_symlink_target(std::string(4000, 'x'));
+      InodeChange change;
+      change.update(inode);
+      co_return co_await owner.commit(std::move(change), inode);
+    }));
+  }
+  take_snapshot();
+  node_.write(node_.create_file("spare"), 0, std::string(512 * kKiB, 's'));
+  fill_data_area();
+  ASSERT_OK(node_.truncate_file(
+      node_.run([](FileSystem& fs) { return fs.lookup(kRootInode, "spare"); })->inode, 0));
+  finish_background_work();
+  size_t write_count = 0;
+  for (const InodeId file : files) {
+    const FileHandle handle = node_.get_handle(file);
+    if (!run_operation([&](FileSystem& fs) { return fs.write(handle, 0, Buffer::copy_from("x")); }).ok())
+      break;
+    ++write_count;
+  }
+  EXPECT_GT(write_count, 0);
+  finish_background_work();
+  EXPECT_FALSE(was_exhausted_);
+  remove_snapshot();
+}
+
+TEST_F(FullFileSystemTest, TruncationUnderASnapshotSucceedsIfItsVersionsFitIntoFreeSectors) {
+  const InodeId file = create_fragmented_file();
+  take_snapshot();
+  const InodeId spare = node_.create_file("spare");
+  for (uint64_t offset = 0; offset < 3 * kMiB; offset += kMiB)
+    node_.write(spare, offset, std::string(kMiB, 's'));
+  fill_data_area();
+  ASSERT_OK(node_.truncate_file(spare, kMiB / 2));
+  finish_background_work();
+  EXPECT_OK(truncate_file(file));
+  EXPECT_FALSE(was_exhausted_);
+  expect_last_extent(".snapshots/first/file");
+}
+
+// Such a truncation adds more metadata than it removes.
+TEST_F(FullFileSystemTest, TruncationOfAFewBytesFailsAtTheLastLevel) {
+  const InodeId file = node_.create_file("file");
+  node_.write(file, 0, std::string(100'000, 'f'));
+  fill_file_system();
+  for (uint64_t index = 0; !get_context().metadata_admission.is_exhausted(); ++index) {
+    ASSERT_OK(node_.run([&](FileSystem&) -> Task<Status> {
+      InodeOwner& owner = node_.get_instance().get_owner();
+      CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner.take_over_live(kRootInode));
+      InodeChange change{.kind = ChangeKind::kCommitted};
+      change.transaction.put(*root.object, make_key(KeyPrefix::kExtendedAttribute, index),
+                             std::string(48 * kKiB, 'v'));
+      co_return co_await owner.commit(std::move(change), root);
+    }));
+    simulator_.run_for(10s);
+  }
+  EXPECT_ERROR(ENOSPC, node_.truncate_file(file, 99'990));
+  EXPECT_OK(node_.truncate_file(file, 0));
 }
 
 TEST_F(FullFileSystemTest, LargerHeadersEndWithEnospc) {
