@@ -22,4 +22,5 @@ and in the second the scan gives EIO and the snapshot cannot be deleted.
 
 ## Open
 
-Outside of snapshots, a truncation that frees nothing, such as that of an empty file, still enlarges the header by a few bytes. It gives ENOSPC at 52 units, because no bound holds for the sum over all files.
+Outside of snapshots, a truncation of less than 4 KiB, such as that of an empty file, still enlarges the header and the region table by a few bytes. It gives ENOSPC at 52 units, because no bound holds for the sum over all files.
+The first fix exempted each truncation that freed any byte, and `TruncationOfAFewBytesFailsAtTheLastLevel` fails with it.
