@@ -37,3 +37,6 @@ The first test fails without the guard `version_reservation`, and the second wit
 ## Open
 
 The free sectors that a call counts on are not reserved. If other calls take them, a truncation waits, but the flush of a hole punch or an overwrite goes on. The same holds for a snapshot that is created between the estimate and the commit.
+
+A cluster that 0.5.0 has filled with the versions of dirty writes may not open, as an independent test, model-labelled, has shown with `flush_interval = "10s"`. Their replay had no reservation, runs before any
+removal, and uses up the extension of the disk logs. A fix would let that replay wait, and delete a snapshot without the recoveries. It was not attempted.
