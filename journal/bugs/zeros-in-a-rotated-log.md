@@ -19,13 +19,17 @@ One within that range goes only to a page fault, because failing those had [kill
 With `pread`, the tester's script then still found zeros once, in a read of exactly one page. Three further runs with 44,000 appends found none. We infer that the reader held the short page while it slept on the next one,
 where the splice barrier passes a thread. A short page now also waits for a pending READ of the next page. Four runs with 50,000 appends then found no zeros, which is too few to confirm that cause.
 
+The first version remembered only one write that waits for the READ. An independent test, model-labelled, showed that a page fault then alternated between two writes of one thread until its timeout,
+and blocked that appender for 55 s without any fault. The READ now remembers all of them, and a thread's next request finishes its earlier write (`FillsShortPageOfAPageFaultThatBlocksTwoWrites`).
+That alone left 5 of 6 logs blocked. A thread also drops pages before its next WRITE, so it can wait for a page outside the recorded range. The READ waited 1 s for it, and each truncation restarted the READ within that time. The wait is now 20 ms.
+
 ## Cost
 
 `sendfile`, `splice` and cached reads get EINTR more often while a local append races with a truncation.
 
 ## Left
 
-By reading: a `splice` can take the page of such a fault just before the writer drops it, and read the size just after the raise. That needs a mapping, a `splice`, a local append and a truncation of one page at once.
+By reading: a `splice` can take the page of such a fault just before the writer drops it, and read the size just after the raise. So can it if the write stays delayed for 20 ms by another page. That needs a mapping, a `splice`, a local append and a truncation of one page at once.
 
 An independent test, model-labelled, added a mapping to this load, before the wait for the next page. `sendfile` returned the padding of an earlier last page in 2 of 12 runs, and in 0 of 11 on the previous version.
 One such page was not the mapped one. Neither the cause nor a regression is established: a truncation also zeroes a page that is in the pipe of `sendfile`, as on a local disk.

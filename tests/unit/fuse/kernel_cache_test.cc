@@ -456,13 +456,41 @@ TEST_F(KernelCacheTest, FillsNoShortPageBelowAWriteThatWaitsForAnotherPage) {
   std::optional<Reply> reply;
   TaskGroup tasks(simulator_.get_environment().runtime);
   tasks.spawn(internal::store_result(cache_.read_pages(request, {0, kSectorSize}, read), reply));
-  simulator_.run_for(100ms);
+  simulator_.run_for(10ms);
   EXPECT_FALSE(reply.has_value());
   cached_.size = kWriteEnd;
   waits_for_page_ = false;
   simulator_.run_until([&] { return reply.has_value(); }, 1s);
   EXPECT_OK(reply.value());
   EXPECT_EQ(cached_.size, 10);
+}
+
+TEST_F(KernelCacheTest, FillsShortPageOfAPageFaultThatBlocksTwoWrites) {
+  std::list<Request> writes;
+  for (const uint32_t thread_id : {5, 6}) {
+    Request& write = writes.emplace_back(make_request(FUSE_WRITE));
+    write.header.pid = thread_id;
+    const fuse_write_in input{.offset = kSectorSize};
+    std::memcpy(write.arguments.data(), &input, sizeof(input));
+    ASSERT_OK(simulator_.run(cache_.finish_extension(write, node_, 0, kSectorSize + 80)));
+  }
+  reply_applied_.set();
+  waits_for_page_ = is_in_page_fault_ = true;
+  announce_size(1, 10);
+  ASSERT_EQ(node_->delayed_writes.size(), 2);
+  int read_count = 0;
+  const auto read = [&]() -> Task<Reply> {
+    if (++read_count > 10) co_return make_error(ETIMEDOUT);
+    co_return BufferList{Buffer::allocate(10)};
+  };
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_OK(simulator_.run(cache_.read_pages(make_request(FUSE_READ), {0, kSectorSize}, read)));
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+
+  // The next request of the thread 5.
+  ASSERT_OK(simulator_.run(cache_.finish_extension(make_request(FUSE_WRITE), node_, 1, 10)));
+  EXPECT_EQ(node_->delayed_writes.size(), 1);
+  waits_for_page_ = false;
 }
 
 TEST_F(KernelCacheTest, FillsNoShortPageWhileTheNextPageIsLocked) {
