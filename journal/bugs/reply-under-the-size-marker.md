@@ -19,6 +19,9 @@ or may have such a call in progress. `serve_request` asserts that.
 We did not get the marker from `stat` on the previous version with Linux 7.3.0-fc-v892: not during a stalled `fallocate`, and not in 150 races each with `fallocate` and `ftruncate`.
 So that part rests on the behaviour that an earlier bug showed on another build, and its tests assert that no reply is sent in that state.
 
+The first version took the true size of a file for a marker if an earlier release had [stored one](stored-size-marker.md), so `lseek` timed out. An independent test, model-labelled, found that with both versions.
+Such a file is now exempt. The repository has no test of it, because this version cannot create one.
+
 ## Cost
 
 On a slow node, `stat` of a file that the node has open for writing ends the suspension of its size. The next announcement waits for that node once, and suspends it again. A program that polls such a file there can therefore slow the other writers.
