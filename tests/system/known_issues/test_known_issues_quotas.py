@@ -1,0 +1,93 @@
+"""Open bugs of quotas and projects. Each test asserts the promised result."""
+
+import functools
+import itertools
+import json
+import os
+import time
+
+import pytest
+from harness import MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
+from known_issue_support import is_successful, mark_known_issue
+
+pytestmark = pytest.mark.parametrize("cluster", [{"nodes": 2, "block_servers": 3, "managers": 1}],
+                                     indirect=True, ids=["small"])
+
+
+def create_project(cluster, *limits):
+    project = cluster.mounts[0] / "project"
+    project.mkdir()
+    run_gyrefs("project", "create", project)
+    run_gyrefs("quota", "set", project, "--project", *limits)
+    return project
+
+
+def get_grace_end_time(project):
+    """The command polls all nodes, which also updates the grace period."""
+    accounts = json.loads(run_gyrefs("usage", project, "--json").stdout)["accounts"]
+    [account] = [account for account in accounts if account["kind"] == "project"]
+    return account["bytes"]["grace_end_time"]
+
+
+@mark_known_issue("the catalog drops an account without limits", strict=True)
+def test_grace_period_can_be_set_before_the_soft_limit(cluster):
+    project = create_project(cluster, "--grace=1h")
+    run_gyrefs("quota", "set", project, "--project", "--soft-bytes=10")
+    (project / "file").write_bytes(bytes(100))
+    assert get_grace_end_time(project) - time.time() < 2 * 3600
+
+
+@mark_known_issue("the leader polls an idle account only every 30 s")
+def test_grace_period_restarts_after_the_usage_was_below_the_soft_limit(cluster):
+    project = create_project(cluster, "--soft-bytes=1MiB", "--bytes=100MiB", "--grace=1h")
+    (project / "old").write_bytes(bytes(2 * MIB))
+    first_end_time = get_grace_end_time(project)
+    # The node returns its unused credit.
+    time.sleep(3)
+    (project / "old").unlink()
+    time.sleep(8)
+    (project / "new").write_bytes(bytes(2 * MIB))
+    assert get_grace_end_time(project) > first_end_time
+
+
+@mark_known_issue("the thread's next lookup keeps the file open for 2 s")
+def test_file_that_is_removed_after_estale_frees_its_quota(cluster):
+    mount = cluster.mounts[0]
+    project = create_project(cluster, "--bytes=1MiB")
+    (project / "old").write_bytes(bytes(MIB))
+    run_gyrefs("snapshot", "create", mount, "backup")
+    with open_descriptor(mount / ".snapshots/backup/project/old", os.O_RDONLY) as descriptor:
+        run_gyrefs("snapshot", "delete", mount, "backup")
+        wait_until(lambda: not is_successful(os.fstat, descriptor))
+        (project / "old").unlink()
+    assert is_successful((project / "new").write_bytes, b"data")
+
+
+@mark_known_issue("the scan finds inodes only through directory entries", strict=True)
+def test_unnamed_file_can_be_linked_after_its_directory_becomes_a_project(cluster):
+    tree = cluster.mounts[0] / "tree"
+    tree.mkdir()
+    with (open_descriptor(tree, os.O_RDONLY) as directory,
+          open_descriptor(tree, os.O_TMPFILE | os.O_WRONLY) as descriptor):
+        run_gyrefs("project", "create", tree)
+        link_file = functools.partial(os.link, dst_dir_fd=directory, follow_symlinks=True)
+        assert is_successful(link_file, f"/proc/self/fd/{descriptor}", "result")
+
+
+@mark_known_issue("each walk compares the links that it has seen with a later link count")
+def test_project_is_created_while_files_are_linked_within_its_tree(cluster):
+    tree, remote_tree = cluster.get_paths("tree")
+    # The scan visits the other directories between these two.
+    for name in ["published", *(f"archive-{index}" for index in range(1500)), "work"]:
+        (tree / name).mkdir(parents=True)
+    indexes = itertools.count()
+
+    def publish_file():
+        index = next(indexes)
+        (tree / f"work/{index}").touch()
+        is_successful(os.link, tree / f"work/{index}", tree / f"published/{index}")
+        time.sleep(0.01)
+
+    [result] = run_concurrently([lambda: run_gyrefs("project", "create", remote_tree, check=False)],
+                                background=[publish_file])
+    assert result.returncode == 0, result.stderr

@@ -1,0 +1,131 @@
+"""Open bugs of snapshots. Each test asserts the promised result."""
+
+import functools
+import itertools
+import os
+import subprocess
+import time
+
+from administration_support import get_status
+from damage_support import DATA_OFFSET
+from file_layout import DIRECT_SHARD_WRITES
+from harness import MIB, make_command, open_descriptor, run_concurrently, run_gyrefs, wait_until
+from known_issue_support import is_successful, mark_known_issue
+from pause_support import pause_process
+from system_calls import UNPRIVILEGED_ID, drop_privileges
+
+SERVERS = {"block_servers": 3, "managers": 1}
+
+
+def measure_duration(function, *arguments):
+    start_time = time.monotonic()
+    function(*arguments)
+    return time.monotonic() - start_time
+
+
+@mark_known_issue("a copy is one write for each 8 MiB")
+def test_snapshot_contains_a_copy_whole_or_not_at_all(make_cluster):
+    mount, remote_mount = make_cluster(nodes=2, **SERVERS).mounts
+    size = 96 * MIB
+    (mount / "source").write_bytes(bytes(size))
+
+    def create_snapshot_during_copy():
+        wait_until(lambda: (remote_mount / "target").stat().st_size > 0)
+        run_gyrefs("snapshot", "create", remote_mount, "backup")
+
+    with open_descriptor(mount / "source") as source, open_descriptor(mount / "target") as target:
+        copied_size, _ = run_concurrently([lambda: os.copy_file_range(source, target, size),
+                                           create_snapshot_during_copy])
+    assert (mount / ".snapshots/backup/target").stat().st_size in (0, copied_size)
+
+
+@mark_known_issue("all snapshots cover an inode that can still be linked", strict=True)
+def test_snapshot_keeps_no_space_of_an_unnamed_file(make_cluster):
+    cluster = make_cluster(nodes=1, **SERVERS)
+    mount, size = cluster.mounts[0], 100 * MIB
+
+    def get_free_bytes():
+        return get_status(cluster)["capacity"]["free_bytes"]
+
+    initial_free_bytes = get_free_bytes()
+    with open_descriptor(mount, os.O_TMPFILE | os.O_RDWR) as descriptor:
+        os.write(descriptor, bytes(size))
+        wait_until(lambda: initial_free_bytes - get_free_bytes() > size // 2)
+        run_gyrefs("snapshot", "create", mount, "backup")
+    wait_until(lambda: initial_free_bytes - get_free_bytes() < size // 2, timeout=15)
+
+
+@mark_known_issue("the times are those of the creation of the newest snapshot", strict=True)
+def test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory(make_cluster):
+    mount = make_cluster(nodes=1, **SERVERS).mounts[0]
+    for name in "older", "newer":
+        run_gyrefs("snapshot", "create", mount, name)
+    before = (mount / ".snapshots").stat()
+    run_gyrefs("snapshot", "delete", mount, "newer")
+    after = (mount / ".snapshots").stat()
+    assert after.st_mtime_ns > before.st_mtime_ns and after.st_ctime_ns > before.st_ctime_ns
+
+
+@mark_known_issue("the command is one setxattr call, which holds the kernel's lock of the directory")
+def test_waiting_snapshot_creation_does_not_block_the_listing_of_its_directory(make_cluster):
+    cluster = make_cluster(nodes=2, lease_duration="12s", **SERVERS)
+    project = cluster.mounts[0] / "project"
+    project.mkdir()
+    run_gyrefs("project", "create", project)
+    with (pause_process(cluster, "node-1"),
+          subprocess.Popen(make_command("snapshot", "create", project, "backup")) as creation):
+        durations = []
+        while creation.poll() is None:
+            durations.append(measure_duration(os.listdir, project))
+            time.sleep(0.1)
+    assert max(durations) < 2
+
+
+@mark_known_issue("writes and creations take credit and passes in opposite orders")
+def test_user_at_the_inode_limit_does_not_delay_a_snapshot(make_cluster):
+    cluster = make_cluster(nodes=4, **SERVERS)
+    mount = cluster.mounts[0]
+    (mount / "job").mkdir()
+    (mount / "job/log").touch()
+    for name in "job", "job/log":
+        os.chown(mount / name, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+    run_gyrefs("quota", "set", mount, f"--user={UNPRIVILEGED_ID}", "--inodes=2")
+    indexes = itertools.count()
+
+    def append_lines(job):
+        with open_descriptor(job / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(100):
+                os.write(descriptor, b"progress\n")
+
+    def create_file(job):
+        with open_descriptor(job, os.O_PATH) as directory, drop_privileges():
+            is_successful(functools.partial(os.mknod, dir_fd=directory), f"output-{next(indexes)}")
+
+    def create_snapshots():
+        durations = []
+        for index in range(2):
+            time.sleep(1)
+            command = make_command("snapshot", "create", mount, f"backup-{index}")
+            durations.append(measure_duration(subprocess.run, command))
+        return durations
+
+    calls = [functools.partial(function, job) for job in cluster.get_paths("job")[1:]
+             for function in (append_lines, create_file)]
+    [durations] = run_concurrently([create_snapshots], background=calls)
+    assert max(durations) < 4
+
+
+@mark_known_issue("fsck visits only live directory entries", strict=True)
+def test_fsck_names_a_damaged_file_that_only_a_snapshot_contains(make_cluster):
+    cluster = make_cluster(nodes=1, disk_size="64MiB", **SERVERS, **DIRECT_SHARD_WRITES)
+    cluster.expects_clean_fsck = False
+    mount = cluster.mounts[0]
+    (mount / "thesis.tex").write_bytes(os.urandom(MIB))
+    run_gyrefs("snapshot", "create", mount, "backup")
+    (mount / "thesis.tex").unlink()
+    cluster.down()
+    for name in "block-server-0", "block-server-1":
+        with cluster.get_disk_path(name).open("r+b") as disk:
+            disk.seek(DATA_OFFSET)
+            disk.write(bytes(64 * MIB - DATA_OFFSET))
+    assert "thesis.tex" in cluster.run_command("fsck", "--repair", check=False).stdout
