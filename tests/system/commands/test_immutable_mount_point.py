@@ -64,10 +64,22 @@ def test_write_below_the_mount_point_of_a_refused_node_fails(cluster, tmp_path):
 
 @pytest.mark.parametrize("options", [[], ["--lazy"]], ids=["plain", "lazy"])
 def test_mount_point_can_be_removed_after_an_unmount(cluster, options):
-    # This daemon finds the flag already set.
-    cluster.restart("node-0")
-    cluster.unmount(0, *options)
-    cluster.mounts[0].rmdir()
+    mount_point = cluster.mounts[0]
+    (cluster.mounts[1] / "shared").touch()
+    # The next daemon finds the flag already set.
+    cluster.terminate("node-0")
+    assert_immutable(mount_point)
+    # In the initial mount namespace, a concurrent test's new namespace could keep a copy of the mount in use.
+    command = ["unshare", "--mount", *make_command("mount", cluster.config_path, mount_point)]
+    with subprocess.Popen(command) as node:
+        try:
+            wait_until(lambda: os.path.exists(f"/proc/{node.pid}/root{mount_point}/shared"))
+            subprocess.run(["nsenter", "--mount", f"--target={node.pid}", "umount", *options, mount_point],
+                           check=True)
+            assert node.wait(timeout=60) == 0
+        finally:
+            node.kill()
+    mount_point.rmdir()
 
 
 def test_write_below_the_mount_point_fails_after_a_lazy_unmount_under_a_job(cluster):
