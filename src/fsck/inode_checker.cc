@@ -100,8 +100,9 @@ void InodeChecker::add_inode(InodeId id, const storage::ObjectInspection& object
   const bool has_pending_frees = std::ranges::any_of(object.entries, [](const storage::ObjectEntry& entry) {
     return has_prefix(entry, fs::KeyPrefix::kPendingFrees);
   });
-  if ((plan.record.is_deleted() && !fs::is_retained(plan.record)) || plan.record.is_truncating() ||
-      has_pending_frees) {
+  // A retained inode has no name, so the check of the namespace does not see that it was salvaged.
+  if ((plan.record.is_deleted() && (!fs::is_retained(plan.record) || plan.record.is_salvaged())) ||
+      plan.record.is_truncating() || has_pending_frees) {
     findings_.add_problem(id, "an unfinished deletion, truncation or free");
     findings_.unfinished_inodes.insert(id);
   }

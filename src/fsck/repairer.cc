@@ -209,6 +209,8 @@ class Repairer {
     fs::LockedInode& inode = locked.at(id);
     if (!fs::is_retained(inode.record)) co_return Status();
     inode.record.set_is_truncating(true);
+    // The deletion of its last snapshot would otherwise report the repaired damage again.
+    inode.record.clear_is_salvaged();
     fs::InodeChange change{
         .kind = fs::ChangeKind::kRemoval, .cleanup_inodes = {id}, .changes_only_versions = true};
     change.update(inode);
