@@ -28,15 +28,18 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Starting hundreds of machines at once](cold-start.md)
 - [The cold terrain read on 700 machines](cold-terrain-read.md)
 - [Small writes in a congested metadata area](congested-reservations.md)
+- [What the first fixes of 0.6.0 cost](cost-of-the-first-fixes.md)
 - [The speed of the forecast cycle after the exactness changes](cycle-regression.md)
 - [Damage beyond the fault tolerance, and its repair](damage-and-repair.md)
 - [One data mover, executed by the block servers](data-mover.md)
 - [CPU time and wake-ups of the data plane](data-plane-cpu.md)
+- [The product's timeouts in the fault tests](default-timeouts-in-tests.md)
 - [The differential test](differential-test.md)
 - [Cached directory entries after a remote rename](directory-entries.md)
 - [Prefetching the attributes of a directory scan](directory-scans.md)
 - [A blank disk counts as down](disk-admission.md)
 - [Changing the disks of a running cluster](disk-changes.md)
+- [Disk format 6](disk-format-6.md)
 - [One state for each disk](disk-health.md)
 - [Disk I/O without io_uring](disk-io.md)
 - [Outdated and foreign disks are detected by stamps](disk-stamps.md)
@@ -61,6 +64,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Fuzzing the decoders](fuzzing.md)
 - [Detection of disabled guards](guard-detection.md)
 - [The metanodes and relays of a large job](hot-metanodes.md)
+- [The leader waits for the invalidation of a large page cache](invalidation-time.md)
 - [What io_uring does to a direct I/O file](io-uring-requests.md)
 - [Attributes and names in the kernel's cache](kernel-cache.md)
 - [Wait cycles through kernel locks](kernel-wait-cycles.md)
@@ -78,6 +82,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Many nodes on one metanode](many-nodes.md)
 - [The bytes of small writes and small files](metadata-encoding.md)
 - [Metadata that grows into the data area](metadata-growth-design.md)
+- [One rule for the growth of metadata](metadata-growth-rule.md)
 - [Where B+tree pages and the allocation state live](metadata-in-versioned-blocks.md)
 - [Full and lost metadata](metadata-limits.md)
 - [Leak-free checkpoints without a reservation write](metadata-page-leaks.md)
@@ -113,6 +118,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Several ranks on one mount](ranks-on-one-mount.md)
 - [The rebuild on separate machines](rebuild-on-many-machines.md)
 - [Recovering a region whose record is lost](record-recovery.md)
+- [The refresh of open inodes after a lapse](refresh-after-a-lapse.md)
 - [One region table with live byte ranges](region-table.md)
 - [Release audit](release-audit.md)
 - [Checks of release 0.5.0](release-checks.md)
@@ -121,6 +127,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Request leases again, and an unknown outcome for aborted calls](request-leases.md)
 - [Restarts without verification](restart-verification.md)
 - [Resumption after a lapse of the lease](resumption-after-a-lapse.md)
+- [Retention of a new file until its open](retention-of-new-files.md)
 - [Review of the tests that changed for 0.5.0](review-of-changed-tests.md)
 - [Runtime and RPC](runtime.md)
 - [From 8 to 703 machines](scale-out.md)

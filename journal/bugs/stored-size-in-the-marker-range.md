@@ -1,4 +1,4 @@
-# `lseek` and `fstat` time out on a file whose size is in the range of the marker (open)
+# `lseek` and `fstat` time out on a file whose size is in the range of the marker
 
 Found by an independent test of the fixes, model-labelled.
 
@@ -11,10 +11,6 @@ So does `fstat` while the node has the file open for writing. Reads succeed, and
 
 This follows from the code. `exposes_size_marker` takes the true size for a marker, so `try_begin_reply` [refuses each reply](reply-under-the-size-marker.md).
 
-## Suggested fix
+## Fix
 
-Send the reply if the size of the file itself is in that range.
-
-## Test
-
-None, because the current program cannot create such a file.
+The reply is sent if the size of the file itself is in that range. It has no test, because the current program cannot create such a file; the finder's script makes one with 0.5.0.

@@ -1,4 +1,4 @@
-# The versions of unflushed writes fill the disk logs (open)
+# The versions of unflushed writes fill the disk logs
 
 An independent test of the fixes, model-labelled, found it. Version 0.5.0 has it too.
 
@@ -13,8 +13,7 @@ With the default `flush_interval`, about 700 writes succeed, and the cluster kee
 `reserve_for_versions` reserves nothing if the versions of one call fit into half of the free sectors. Nothing records that allowance, so every unflushed call counts on the same half.
 A flush cannot fail, and overdraws. Each of these writes reserves less than 1 KiB, and stores a header version of 4 KiB.
 
-## Fix to try
+## Fix
 
-Whenever a call asks for the estimate, reserve the header version in full, and count the other versions of the unflushed calls against the allowance.
-
-Test: `test_unflushed_writes_under_a_snapshot_leave_no_area_overfull`, an expected failure. It showed the bug in one of three runs.
+The calls in progress now share that allowance, as [the entry on versions](block-map-versions-fill-metadata.md) describes. The finder's system test showed the bug in only one run of three, so a unit test
+in `FullFileSystemTest`, with the guard `version_reservation`, replaces it.

@@ -1,4 +1,4 @@
-# The estimate of its versions refuses a truncation that fits (open)
+# The estimate of its versions refuses a truncation that fits
 
 An independent test of the fixes, model-labelled, found it. It is a regression from version 0.5.0.
 
@@ -12,8 +12,6 @@ Version 0.5.0 completes it in 3 s, and adds 1.4 MB of metadata to each disk.
 `reserve_for_versions` estimates 16 bytes for each mapping, while these grow by 2.4 bytes. It counts only half of the free sectors, and must reserve the rest in the disk log.
 So it demands about 13 times the space that the call needs, as soon as the free sectors of a disk are less than twice its metadata. Writes and hole punches use the same estimate.
 
-## Fix to try
+## Fix
 
-Estimate the encoded growth of the mappings that the metanode has read. A truncation needs no margin, because its later steps wait for space.
-
-Test: `test_fragmented_file_of_a_snapshot_is_truncated_if_its_versions_fit`, an expected failure.
+The same change as for [unflushed writes](unflushed-versions-fill-disk-log.md) corrected the estimate; see [the entry on versions](block-map-versions-fill-metadata.md). A unit test in `FullFileSystemTest` replaces the finder's system test.

@@ -1,0 +1,18 @@
+# What the first fixes of 0.6.0 cost
+
+`5e99bc4a` alternated with `89df5246` three times, after one warm-up of each, on an idle machine with 32 cores. Each cluster had 6 block servers in memory and default settings, and every byte was verified.
+The commands are those of [the manual](../docs/performance.md#the-forecast), and `--ranks-per-mount 128` on 8 mounts. The figures are in the order of the runs.
+
+| Measure | `5e99bc4a` | `89df5246` |
+|---|---|---|
+| Checkpoint, 16 mounts, MB/s | 3,883; 4,079; 3,949 | 3,681; 3,410; 3,898 |
+| Its terrain read | 7,757; 7,910; 6,501 | 7,149; 6,676; 6,964 |
+| Checkpoint, 2 mounts x 16 ranks | 2,340; 2,311; 2,465 | 2,599; 2,383; 2,605 |
+| Checkpoint, 8 mounts x 128 ranks | 3,202; 3,004; 3,440 | 3,563; 3,282; 3,433 |
+| Records of 47,008 bytes | 162; 126; 170 | 169; 163; 158 |
+| Writes of 250 bytes, 22 mounts x 32 ranks | 16; 14; 13 | 16; 15; 15 |
+| `tar -x` of `src` and `docs`, ms | 4,157; 4,738; 4,429 | 4,456; 5,258; 5,279 |
+| `rm -r` of `src`, ms | 3,063; 2,841; 2,648 | 2,410; 2,883; 2,836 |
+
+The checkpoint of 16 mounts was slower in each pair, by 1 to 16%, and the extraction by 7 to 19%. The ranges overlap, but both may be real. The extraction probably pays for the
+[retention of new files](retention-of-new-files.md), and for the later move of a directory's role. The fixes were not timed one by one, and the commits after `89df5246` not at all.
