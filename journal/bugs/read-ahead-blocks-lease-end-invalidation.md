@@ -27,3 +27,8 @@ A blocked step fails the waiting READs of several pages of its node id. The kern
 ## Tests
 
 `test_mapping_is_invalidated_behind_a_read_ahead_of_several_requests` was an expected failure. `test_read_ahead_of_several_requests_blocks_no_invalidation` fails without the fix too.
+
+## A false count
+
+After this fix, `test_every_operation_outlasts_two_lapses` failed in 16 of 16 runs, because `io_error_count` was 1 although no call had failed. The daemon still had the read-ahead that the supervisor had failed,
+and ended it with EIO when the kernel repeated it. That reply reaches nobody, so it now has ECANCELED, which is not counted. The test is unchanged.

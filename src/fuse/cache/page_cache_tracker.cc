@@ -133,10 +133,11 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
                                                       ReadFunction read) {
   const StateReference state = acquire_state(inode);
   // The kernel has one READ for a page. The supervisor has failed the other, which holds no lock any more.
+  // No caller sees its reply, so that is no I/O error.
   for (auto other = state->reads.begin(); other != state->reads.end();) {
     PendingRead& earlier = *other++;
     if (earlier.node_id == node_id && earlier.range.overlaps(range))
-      state->finish_read(earlier, make_error(EIO, "the kernel has repeated the READ"));
+      state->finish_read(earlier, make_error(ECANCELED, "the kernel has repeated the READ"));
   }
   PendingRead pending;
   pending.node_id = node_id;

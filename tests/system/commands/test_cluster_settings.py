@@ -310,7 +310,7 @@ def test_one_host_cannot_define_the_settings_of_a_migration(make_cluster, change
     cluster.up(nodes=1)
     assert describe_tree(cluster.mounts[0]) == expected_files
     # The format version follows the 8-byte magic number.
-    assert {path.read_bytes()[8] for path in disk_path.parent.iterdir()} == {5}
+    assert {path.read_bytes()[8] for path in disk_path.parent.iterdir()} == {6}
 
 
 @pytest.mark.parametrize("version", [3, "4-release"])
