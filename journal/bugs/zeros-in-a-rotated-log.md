@@ -34,6 +34,9 @@ By reading: a `splice` can take the page of such a fault just before the writer 
 An independent test, model-labelled, added a mapping to this load, before the wait for the next page. `sendfile` returned the padding of an earlier last page in 2 of 12 runs, and in 0 of 11 on the previous version.
 One such page was not the mapped one. Neither the cause nor a regression is established: a truncation also zeroes a page that is in the pipe of `sendfile`, as on a local disk.
 
+**The bug is not gone.** With all of the above, another independent test, model-labelled, reran the first finder's script, without a mapping or a fault. Two `sendfile` results, of 12,953 and 15,930 bytes, had zeros
+from the offsets 1,322 and 2,897 to the end of their first page. Most runs pass, and no test shows it.
+
 ## Tests
 
 `KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage` and `FillsNoShortPageWhileTheNextPageIsLocked`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.
