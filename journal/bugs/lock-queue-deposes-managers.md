@@ -29,4 +29,5 @@ Examining only the waiters that a message can affect, as `TokenQueue` does, woul
 
 **Cost:** a blocking request is granted one turn later. **What remains:** each handover still visits every waiter, so a queue of W waiters for one range takes W^2/2 steps to drain, although without blocking the manager.
 
-Test: `MessagesThatArriveTogetherShareOneScanOfTheWaiters` bounds `lock_waiter_visit_count`.
+Test: `MessagesThatArriveTogetherShareOneScanOfTheWaiters` bounds `lock_waiter_visit_count`. It changes no lock server, so no test covers the deferred requests of a rebuild.
+The finder's script, with 11,200 waiters, passed once.

@@ -15,4 +15,4 @@ So W queued requests cost about W^3 steps, and a batch of grants is handled with
 Only the end of a waiter can abandon a request, so that is now the only place that looks, and only for that waiter's request. `has_local_conflict`, `send_request` and `handle_answer` still scan the waiters.
 That leaves W^2 simple steps, about 2 s in all for 8,000 requests in the simulator on a busy machine. An index by range would end that too, but costs every pin on the main job's path. The fix has no cost.
 
-Test: `ThousandsOfRequestsOfOneNodeWaitForDisjointRanges`, which does not end in useful time without the fix.
+Test: `ThousandsOfRequestsOfOneNodeWaitForDisjointRanges`, which had not ended after 40 s without the fix. It asserts no bound, so only a timeout would show a regression. The finder's script passed once.

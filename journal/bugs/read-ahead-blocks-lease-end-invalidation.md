@@ -31,4 +31,6 @@ A blocked step fails the waiting READs of several pages of its node id. The kern
 ## A false count
 
 After this fix, `test_every_operation_outlasts_two_lapses` failed in 16 of 16 runs, because `io_error_count` was 1 although no call had failed. The daemon still had the read-ahead that the supervisor had failed,
-and ended it with EIO when the kernel repeated it. That reply reaches nobody, so it now has ECANCELED, which is not counted. The test is unchanged.
+and ended it with EIO when the kernel repeated it. That reply reaches nobody, so it is no longer counted. The test is unchanged.
+
+An independent review, model-labelled, found an older race there, by reading: a failed READ that starts again after its lease check can end the kernel's repeated one. That caller gets EIO, as before, but now uncounted.

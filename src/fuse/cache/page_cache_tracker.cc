@@ -133,7 +133,7 @@ Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node
                                                       ReadFunction read) {
   const StateReference state = acquire_state(inode);
   // The kernel has one READ for a page. The supervisor has failed the other, which holds no lock any more.
-  // No caller sees its reply, so that is no I/O error.
+  // So its end does not count as an I/O error.
   for (auto other = state->reads.begin(); other != state->reads.end();) {
     PendingRead& earlier = *other++;
     if (earlier.node_id == node_id && earlier.range.overlaps(range))
