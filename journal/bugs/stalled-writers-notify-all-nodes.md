@@ -1,4 +1,4 @@
-# After a long outage, every writer calls every other node (open)
+# After a long outage, every writer called every other node
 
 Found in release 0.5.0 by an independent test of scale, model-labelled.
 
@@ -6,12 +6,34 @@ Found in release 0.5.0 by an independent test of scale, model-labelled.
 
 ## Cause
 
-This is from reading the code. After half of its timeout, each stalled extension runs `SizeNotifier::report_stalled_change`, which calls all nodes that have the file open. All senders choose the same relays. Those time out, and the senders then connect to every node. The writes of one node now share a report, but the nodes do not. The run on 500 nodes was not repeated since.
+After half of its timeout, each stalled change ran `SizeNotifier::report_stalled_change`, which called all nodes that have the file open. A late change did so again before it took effect, and a failed one a third time. All senders chose the same relays. Those timed out, and the senders then connected to every node.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Send the report to the metanode, which combines those of all writers. While it is unreachable, choose the relays at random.
+All three kinds of report now pass through `StallReporter`. It combines the reports of a node, and sends them to a coordinator, which combines those of all nodes. That includes the reports for overwrites, which a concurrent truncation can turn into extensions.
 
-## Test
+| Option | Verdict |
+|---|---|
+| The metanode as the coordinator | It can be the cause of the stall, and the search for it waits for the recovery of a dead one. So it would need a second mechanism as a fallback. |
+| A coordinator from the cluster view, without a list of the holders | With a file for each rank, every report would cost a call to an unrelated node. |
+| **The holder of the open token with the lowest incarnation** | Chosen. Nodes that resume get higher incarnations, so the choice is stable during a resumption. |
+| A `Batcher` | A batch that waits for a silent watcher would keep later reports from all other watchers. `ReportBatcher` lets batches overlap, at an interval that grows with their number. |
+| A notice that covers all changes of the next seconds | Not built. It would save the round trip of each late write, but keep the size marker for longer. |
 
-`test_stall_of_all_writers_causes_a_linear_number_of_size_notices` is an expected failure. Its 12 nodes send 193 notices, against 24 for a stall that is too short for a report.
+The review also suspected a report for each EIO of a descriptor from before an expulsion. By the code there is none: that error is `kHandleExpired` until the reply is encoded.
+
+A report takes one more hop if over 4 other nodes have the file open, and waits up to 50 ms for its batch on each level. A paused coordinator delays it by 1 s, as a paused relay does. A change that does not stall sends nothing more.
+
+## Tests
+
+`CollectiveCallTest` simulates 200 nodes with two ranks each. It counts all frames from the end of an outage of 45 s, including those of the resumption.
+
+| | With the guard `stall_report_coordinator` disabled | With the fix |
+|---|---|---|
+| Frames for each call, writes | 566 | 129 |
+| Frames for each call, appends | 287 | 121 |
+| Broadcasts for 200 reports within 1 s | 200 | At most 22 |
+
+`StallReportTest` covers the order of the answer, a paused coordinator and a silent holder.
+
+These replace an expected failure that allowed 48 notices among 12 mounts. That bound was a wrong guess. It counted only one broadcast, but the watchers' fetches also cause recalls and announcements. The 12 mounts sent 193 notices before the fix, and 107 with it.

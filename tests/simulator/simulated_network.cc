@@ -219,6 +219,7 @@ Result<Frame> SimulatedNetwork::transcode_frame(Frame frame, bool flips_bit) {
 }
 
 void SimulatedNetwork::transmit(const std::shared_ptr<Socket>& receiver, std::optional<Frame> frame) {
+  ++frame_count_;
   if (receiver->is_end_sent) return;
   receiver->is_end_sent = !frame;
   TimePoint arrival_time = events_.get_time() + 1us;

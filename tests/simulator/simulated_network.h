@@ -32,6 +32,8 @@ class SimulatedNetwork {
 
   // May be changed at any time.
   NetworkOptions& get_options() { return options_; }
+  // Counts the frames that all processes have sent, including keepalives and the ends of streams.
+  uint64_t get_frame_count() const { return frame_count_; }
 
   // Holds what `source` sends to `destination`. It arrives after healing, even if the sender has died.
   void partition_one_way(const std::string& source, const std::string& destination);
@@ -78,6 +80,7 @@ class SimulatedNetwork {
   std::map<Address, SocketListener*> listeners_;
   std::map<std::string, IntrusiveList<ListHook>> connections_by_host_;
   uint64_t selected_port_count_ = 0;
+  uint64_t frame_count_ = 0;
 };
 
 }  // namespace gyrefs

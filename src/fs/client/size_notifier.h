@@ -3,6 +3,7 @@
 #include <set>
 
 #include "fs/client/flusher.h"
+#include "fs/client/stall_reporter.h"
 
 namespace gyrefs::fs {
 
@@ -51,6 +52,7 @@ class SizeNotifier {
   InodeCache& inodes_;
   Flusher& flusher_;
   SizeSuspender& suspender_;
+  StallReporter stall_reporter_;
   uint64_t watch_sequence_ = 0;
   rpc::RpcService service_;
 };

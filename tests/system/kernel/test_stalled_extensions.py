@@ -1,5 +1,6 @@
 """Reads that stop at the cached size, after an extension that has taken effect and then timed out."""
 
+import contextlib
 import ctypes
 import errno
 import json
@@ -45,6 +46,26 @@ def test_reads_do_not_miss_an_extension_that_timed_out_in_the_log(make_cluster):
         assert {read.result() for read in reads} <= {3, -errno.EIO}
         wait_until(lambda: get_cached_size(writer) == get_cached_size(watcher) == 5)
         assert [read(watcher) for read in READ_FUNCTIONS] == [3, 3, 3]
+
+
+def test_coordinator_passes_the_report_of_a_stalled_extension_to_all_watchers(make_cluster):
+    """The writer has over four other holders of the open token, and the highest incarnation."""
+    cluster = make_cluster(nodes=6, managers=1, block_servers=3, lease_duration="120s",
+                           operation_timeout="8s")
+    cluster.restart("node-5")
+    block_servers = [name for name in cluster.pids if name.startswith("block-server")]
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(path)) for path in cluster.get_paths("file")]
+        os.write(descriptors[5], b"ab")
+        cluster.pause(*block_servers)
+        try:
+            with expect_error(errno.EIO):
+                os.write(descriptors[5], b"cde")
+            assert min(map(get_cached_size, descriptors)) >= 5
+        finally:
+            cluster.resume(*block_servers)
+        wait_until(lambda: set(map(get_cached_size, descriptors)) == {5})
+    assert any(cluster.get_stats(index).get("stall_broadcast_count", 0) for index in range(5))
 
 
 def test_writes_that_stall_together_share_their_report(make_cluster):
