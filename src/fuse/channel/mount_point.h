@@ -23,13 +23,13 @@ Status reserve_mount_point(const std::string& path, spdlog::logger& logger);
 // A FUSE mount, made and removed by libfuse. The destructor unmounts lazily. Both block.
 //
 // The directory below the mount is immutable, so that applications cannot write to the local disk while no
-// daemon runs. The destructor clears that flag only if another process has removed the unused mount.
+// daemon runs. That outlasts the mount, because a job with absolute paths can outlast an unmount.
 class MountPoint {
  public:
   // `source` is the name that the mount table shows.
   static Result<std::unique_ptr<MountPoint>> create(const std::string& path, const std::string& source,
                                                     bool updates_access_times, spdlog::logger& logger);
-  MountPoint(std::string path, fuse_session* session, bool is_immutable);
+  MountPoint(std::string path, fuse_session* session);
   MountPoint(const MountPoint&) = delete;
   MountPoint& operator=(const MountPoint&) = delete;
   ~MountPoint();
@@ -43,7 +43,6 @@ class MountPoint {
  private:
   const std::string path_;
   fuse_session* const session_;
-  const bool is_immutable_;
   const std::optional<MountTableEntry> entry_;
 };
 

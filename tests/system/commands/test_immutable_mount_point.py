@@ -1,4 +1,4 @@
-"""The directory below a mount refuses writes, until an administrator unmounts it."""
+"""The directory below a mount refuses writes, until an administrator removes that protection."""
 
 import errno
 import os
@@ -63,7 +63,7 @@ def test_write_below_the_mount_point_of_a_refused_node_fails(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("options", [[], ["--lazy"]], ids=["plain", "lazy"])
-def test_mount_point_can_be_removed_after_an_unmount(cluster, options):
+def test_write_below_the_mount_point_fails_after_an_unmount(cluster, options):
     mount_point = cluster.mounts[0]
     (cluster.mounts[1] / "shared").touch()
     # The next daemon finds the flag already set.
@@ -79,6 +79,8 @@ def test_mount_point_can_be_removed_after_an_unmount(cluster, options):
             assert node.wait(timeout=60) == 0
         finally:
             node.kill()
+    assert_immutable(mount_point)
+    subprocess.run(["chattr", "-i", mount_point], check=True)
     mount_point.rmdir()
 
 

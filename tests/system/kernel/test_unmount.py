@@ -105,7 +105,6 @@ def test_new_daemon_waits_for_the_exit_of_a_paused_one(cluster):
         finally:
             new_node.terminate()
     assert new_node.returncode == 0
-    # The old daemon has cleared the immutable flag before the new one has set it.
     with expect_error(errno.EPERM):
         (mount / "file").touch()
 

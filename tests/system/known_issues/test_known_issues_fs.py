@@ -1,11 +1,10 @@
-"""Known issues of removed inodes, mappings and mount points. Each test asserts the result of a local disk."""
+"""Known issues of removed inodes and mappings. Each test asserts the result of a local disk."""
 
 import contextlib
 import errno
 import os
 import sqlite3
 import stat
-import subprocess
 
 import pytest
 from acl_support import ACCESS_ACL, encode_acl
@@ -47,18 +46,6 @@ def test_database_is_readable_after_a_request_for_wal_mode(make_cluster):
     execute_sql(path, "CREATE TABLE runs AS SELECT 1")
     execute_sql(path, "PRAGMA journal_mode=WAL")
     assert execute_sql(path, "SELECT * FROM runs") == [(1,)]
-
-
-@mark_known_issue("the daemon keeps the immutable flag while the mount is in use", strict=True)
-def test_mount_point_can_be_removed_beside_a_copy_in_another_mount_namespace(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
-    # The copies of other tests' mounts would keep those in use.
-    script = 'findmnt -rno TARGET -t fuse.gyrefs | grep -vxF "$0" | xargs -r umount -lc; echo; exec cat'
-    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script, cluster.mounts[0]],
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as container:
-        container.stdout.readline()
-        cluster.unmount(0)
-        assert get_error_number(os.rmdir, cluster.mounts[0]) != errno.EPERM
 
 
 @mark_known_issue("the kernel reports no O_PATH descriptor, and answers from its cached ACL", strict=True)
