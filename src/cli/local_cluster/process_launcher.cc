@@ -14,7 +14,7 @@
 #include <thread>
 
 #include "cli/readiness.h"
-#include "fuse/channel/immutable_flag.h"
+#include "fuse/channel/mount_point.h"
 #include "runtime/linux/event_loop.h"
 
 namespace gyrefs::cli {
@@ -230,7 +230,7 @@ Status stop_processes(const std::vector<ClusterProcess>& processes) {
   RETURN_IF_ERROR(stop_all_roles(processes));
   Status status;
   for (const ClusterProcess& node : select_role(processes, Role::kNode)) {
-    const Status result = fuse::set_immutable_flag(node.mount_point, false);
+    const Status result = fuse::unprotect_mount_point(node.mount_point);
     if (!has_error(result, ENOENT) && !has_error(result, ENOTDIR)) status.Update(result);
   }
   return status;

@@ -11,7 +11,7 @@ bool is_process_alive(const ClusterProcess& process);
 // them are ready. If one fails, stops those that it started and returns the end of the failed one's log.
 Status start_processes(const std::vector<ClusterProcess>& processes);
 
-// Stops nodes, then managers, then block servers, removes the mounts, and clears the immutable flags of their
+// Stops nodes, then managers, then block servers, removes the mounts, and removes the protection of their
 // directories. A paused process is resumed, and
 // one that outlives SIGTERM is killed.
 Status stop_processes(const std::vector<ClusterProcess>& processes);

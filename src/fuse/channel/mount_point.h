@@ -19,11 +19,13 @@ Result<std::string> check_mount_point(const std::string& path, spdlog::logger& l
 // The same, and then waits without a timeout for the exit of an earlier daemon that has reserved `path` in
 // this mount namespace. The reservation lasts until this process exits.
 Status reserve_mount_point(const std::string& path, spdlog::logger& logger);
+// Undoes the protection by MountPoint::create. `directory` is canonical, and has no FUSE mount. Blocks.
+Status unprotect_mount_point(const std::string& directory);
 
 // A FUSE mount, made and removed by libfuse. The destructor unmounts lazily. Both block.
 //
-// The directory below the mount is immutable, so that applications cannot write to the local disk while no
-// daemon runs. That outlasts the mount, because a job with absolute paths can outlast an unmount.
+// The directory below the mount is immutable, or has a read-only tmpfs, so that applications cannot write to
+// the local disk while no daemon runs. That outlasts the mount, because a job can outlast an unmount.
 class MountPoint {
  public:
   // `source` is the name that the mount table shows.

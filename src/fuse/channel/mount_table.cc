@@ -46,8 +46,11 @@ void visit_mounts(std::istream& table, const auto& visit) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     const auto separator = std::ranges::find(fields, "-");
     std::string path;
-    if (separator - fields.begin() >= 6 && fields.end() - separator >= 2 && absl::CUnescape(fields[4], &path))
-      visit(path, MountTableEntry{fields[2], separator[1]}, fields[3] == "/");
+    if (separator - fields.begin() < 6 || fields.end() - separator < 2 || !absl::CUnescape(fields[4], &path))
+      continue;
+    const bool is_protective =
+        fields.end() - separator >= 3 && separator[1] == "tmpfs" && separator[2] == kProtectiveMountSource;
+    visit(path, MountTableEntry{fields[2], separator[1], is_protective}, fields[3] == "/");
   }
 }
 

@@ -13,9 +13,13 @@
 // superblock exists.
 namespace gyrefs::fuse {
 
+// The source of the empty, read-only tmpfs that protects a mount point without an immutable flag.
+constexpr const char* kProtectiveMountSource = "gyrefs-mount-point";
+
 struct MountTableEntry {
   std::string device;
   std::string type;
+  bool is_protective = false;
 
   bool operator==(const MountTableEntry&) const = default;
 };

@@ -1,5 +1,6 @@
 """The directory below a mount refuses writes, until an administrator removes that protection."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -9,6 +10,8 @@ from pathlib import Path
 import pytest
 from harness import list_mount_points, make_command, wait_until
 from system_calls import expect_error
+
+REMOVAL_SCRIPT_PATH = Path(__file__).parents[3] / "packaging/clear-mount-points.sh"
 
 
 @pytest.fixture
@@ -103,15 +106,14 @@ def test_mount_points_can_be_removed_after_cluster_down(make_cluster):
                          ids=["dpkg", "rpm"])
 def test_only_the_removal_of_the_package_clears_the_flag(cluster, tmp_path, upgrade_argument,
                                                          removal_argument):
-    script_path = Path(__file__).parents[3] / "packaging/clear-mount-points.sh"
     (tmp_path / "fstab").write_text("".join(f"local {path} gyrefs _netdev 0 0\n" for path in cluster.mounts))
     environment = os.environ | {"LIBMOUNT_FSTAB": str(tmp_path / "fstab")}
     cluster.terminate("node-0")
-    subprocess.run([script_path, upgrade_argument], env=environment, check=True)
+    subprocess.run([REMOVAL_SCRIPT_PATH, upgrade_argument], env=environment, check=True)
     assert_immutable(cluster.mounts[0])
     # In this mount namespace, the script finds none of the machine's own units.
     subprocess.run(["unshare", "--mount", "sh", "-c", 'mount -t tmpfs test /etc/systemd; exec "$@"', "sh",
-                    script_path, removal_argument], env=environment, check=True)
+                    REMOVAL_SCRIPT_PATH, removal_argument], env=environment, check=True)
     cluster.mounts[0].rmdir()
 
 
@@ -122,11 +124,48 @@ def test_directory_with_entries_stays_writable(cluster, tmp_path):
     (tmp_path / "local").unlink()
 
 
-def test_file_system_without_the_flag_causes_a_warning(cluster, tmp_path):
-    (cluster.mounts[0] / "shared").touch()
-    subprocess.run(["mount", "--types", "ramfs", "test", tmp_path], check=True)
+@contextlib.contextmanager
+def mount_file_system_without_flags(directory):
+    directory.mkdir(exist_ok=True)
+    subprocess.run(["mount", "--types", "ramfs", "test", directory], check=True)
     try:
-        (tmp_path / "mount").mkdir()
-        assert "its file system has no immutable flag" in mount_and_terminate(cluster, tmp_path / "mount")
+        yield
     finally:
-        subprocess.run(["umount", "--lazy", tmp_path], check=True)
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def assert_read_only(directory):
+    with expect_error(errno.EROFS):
+        (directory / "file").write_bytes(b"record")
+
+
+def test_write_below_a_mount_point_without_the_flag_fails(cluster, tmp_path):
+    (cluster.mounts[0] / "shared").touch()
+    mount_point = tmp_path / "mount"
+    with mount_file_system_without_flags(tmp_path):
+        mount_point.mkdir()
+        # The second daemon finds the protective mount.
+        for _ in range(2):
+            mount_and_terminate(cluster, mount_point)
+            assert_read_only(mount_point)
+            assert list_mount_points(mount_point) == [mount_point]
+        (tmp_path / "fstab").write_text(f"local {mount_point} gyrefs _netdev 0 0\n")
+        environment = os.environ | {"LIBMOUNT_FSTAB": str(tmp_path / "fstab")}
+        subprocess.run(["unshare", "--mount", "sh", "-ec",
+                        'mount -t tmpfs test /etc/systemd; "$0" remove; rmdir "$1"', REMOVAL_SCRIPT_PATH,
+                        mount_point], env=environment, check=True)
+
+
+def test_local_cluster_restarts_and_stops_on_mount_points_without_the_flag(cluster):
+    mount_point = cluster.mounts[0]
+    cluster.down()
+    with mount_file_system_without_flags(mount_point.parent):
+        cluster.up()
+        (mount_point / "file").write_bytes(b"record")
+        cluster.kill("node-0")
+        cluster.start("node-0")
+        assert (mount_point / "file").read_bytes() == b"record"
+        cluster.unmount(0)
+        assert_read_only(mount_point)
+        cluster.down()
+        mount_point.rmdir()
