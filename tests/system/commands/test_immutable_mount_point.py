@@ -26,16 +26,12 @@ def assert_immutable(directory):
 
 
 def mount_and_terminate(cluster, mount_point):
-    """Returns the log of a daemon that has served `mount_point` until SIGTERM."""
-    with subprocess.Popen(make_command("mount", cluster.config_path, mount_point), stderr=subprocess.PIPE,
-                          text=True) as node:
+    with subprocess.Popen(make_command("mount", cluster.config_path, mount_point)) as node:
         try:
             wait_until(lambda: os.path.exists(mount_point / "shared"))
         finally:
             node.terminate()
-        log = node.stderr.read()
     assert node.returncode == 0
-    return log
 
 
 def test_write_below_the_mount_point_of_a_stopped_node_fails(cluster):
@@ -117,10 +113,11 @@ def test_only_the_removal_of_the_package_clears_the_flag(cluster, tmp_path, upgr
     cluster.mounts[0].rmdir()
 
 
-def test_directory_with_entries_stays_writable(cluster, tmp_path):
-    (cluster.mounts[0] / "shared").touch()
+def test_directory_with_entries_is_refused_and_stays_writable(cluster, tmp_path):
     (tmp_path / "local").touch()
-    assert "would go to the local disk: it is not empty" in mount_and_terminate(cluster, tmp_path)
+    result = subprocess.run(make_command("mount", cluster.config_path, tmp_path), capture_output=True,
+                            text=True, timeout=60)
+    assert result.returncode == 1 and f"mount point {tmp_path} is not empty" in result.stderr
     (tmp_path / "local").unlink()
 
 

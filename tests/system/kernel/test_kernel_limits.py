@@ -236,9 +236,10 @@ def test_node_without_the_filter_warns_and_leaves_leases_enabled(cluster, tmp_pa
     """The mount namespace of the node hides the kernel's type information, which the filter needs."""
     setting = tmp_path / "leases-enable"
     setting.write_text("1")
+    (tmp_path / "mount").mkdir()
     script = 'mount --bind "$0" /proc/sys/fs/leases-enable && mount -t tmpfs tmpfs /sys/kernel && exec "$@"'
     command = ["unshare", "--mount", "sh", "-c", script, setting,
-               *make_command("mount", cluster.config_path, tmp_path)]
+               *make_command("mount", cluster.config_path, tmp_path / "mount")]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
         log = "".join(takewhile(lambda line: "Mounted at" not in line, node.stderr))
         value = setting.read_text()
