@@ -32,6 +32,7 @@ process id for the log. A `flock` on the mount point was rejected: any user coul
 ## The bare mount point
 
 While no daemon ran, a job [wrote its results to the local disk](bugs/open-bare-mount-point.md) without an error. The manual advised `chattr +i`, and the daemon now does that itself.
+The answers for an unmount and for entries [have since changed](bugs/job-outlives-unmount.md).
 
 | Question | Decision |
 |---|---|
