@@ -56,3 +56,28 @@ It does not lower the size after a remote truncation: the kernel raises it again
 
 The audit compared every position with the end of its record. It now checks that the position is at most that end, and at least the end of the descriptor's
 previous record plus the length. Both bounds are equal for a lone appender.
+
+## Passthrough
+
+With `FOPEN_PASSTHROUGH` (Linux 6.9), `backing_file_write_iter` calls `file_remove_privs` before it writes to the backing file. That sends a GETXATTR, which is the only request that can precede the kernel's choice of
+the offset. If the backing file is on a second FUSE mount of the same daemon, the daemon can raise that mount's cached size there. A first, model-labelled trial had 0 of 500 positions wrong, but it let no other node append between the GETXATTR and the WRITE.
+
+[The trial](patches/append-passthrough-trial.patch) (base `3aeb5b30`) is a minimal server with both mounts. It stores an append at its WRITE (*late*), or at the GETXATTR (*early*), as a daemon could from the caller's memory.
+Three runs on Linux 7.3 gave equal results. Bold ones are wrong results that today's direct path lacks.
+
+| Check | Direct | Late commit | Early commit |
+|---|---|---|---|
+| Wrong positions, if another node appends before the call and after the GETXATTR | 100 of 100 | 100 of 100 | 0 of 100 |
+| The same with `FUSE_HANDLE_KILLPRIV_V2`, which GyreFS sets | 100 of 100 | 100 of 100 | 99 of 100: only the first write sends a GETXATTR |
+| An append at `RLIMIT_FSIZE` | EFBIG, not stored | EFBIG, not stored | **EFBIG, stored** |
+| `F_SETFL` clears `O_APPEND`, then a `write` of 40 bytes at position 0 of 100 | Data at 0, position 40 | **Data at 100, position 140** | **The same** |
+| The position after `RWF_NOAPPEND` | 40 | 40 | 40 |
+| `mmap` of a read-only descriptor, after another `open` has used `O_APPEND` | Succeeds | **ENODEV** | **ENODEV** |
+| An `O_APPEND` open while the file is mapped | Succeeds | Succeeds | Succeeds |
+| The connection is aborted after the commit | ECONNABORTED, stored | ECONNABORTED, stored | **ENOTCONN, stored** |
+
+So passthrough is not built. Only the early commit is exact, and it stores the data of calls that then fail. A daemon could repeat the check of `RLIMIT_FSIZE`, and could store the write after `F_SETFL` at the right offset. It could not correct that write's position,
+because the backing file keeps the flags of its `open`. It could not prevent the ENODEV either, which would fail any reader that maps a log. We had also expected `RWF_NOAPPEND` to be ignored, and that guess was wrong.
+
+The position near 2^63 during a late lease, the SIGXFSZ that this marker causes, and the [append that is cut after a truncation](bugs/append-cut-after-remote-truncation.md#open) have the same cause: `generic_write_checks` uses the cached size before any request.
+Passthrough was the remaining candidate for them too. An unanswered FSYNC, which holds the inode lock while the marker is set, was not built: a paused daemon cannot start one, and the calls behind it would have no request that can time out.
