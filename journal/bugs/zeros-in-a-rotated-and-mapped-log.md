@@ -12,6 +12,9 @@ In 2 of the 7 runs with pauses of that node, a reader of the mapping died. Relea
 
 Unknown. A raise may have exposed the padding of a page. A correction may also have lowered the size while the page was in the pipe, which gives zeros on a local disk too.
 
+[The second cause of zeros in a rotated log](zeros-in-a-rotated-log.md#the-second-cause-a-reply-that-truncates-unnoticed) has the same symptom, and is fixed. The death of a reader of the mapping
+after a pause may have been [the timeout that counted pauses](sigbus-after-repeated-pauses.md).
+
 ## Test
 
 None, because no load repeats it reliably.

@@ -34,9 +34,31 @@ By reading: a `splice` can take the page of such a fault just before the writer 
 An independent test, model-labelled, added a mapping to this load, before the wait for the next page. `sendfile` returned the padding of an earlier last page in 2 of 12 runs, and in 0 of 11 on the previous version.
 One such page was not the mapped one. Neither the cause nor a regression is established: a truncation also zeroes a page that is in the pipe of `sendfile`, as on a local disk.
 
-**The bug is not gone.** With all of the above, another independent test, model-labelled, reran the first finder's script, without a mapping or a fault. Two `sendfile` results, of 12,953 and 15,930 bytes, had zeros
-from the offsets 1,322 and 2,897 to the end of their first page. Most runs pass, and no test shows it.
+## The second cause: a reply that truncates unnoticed
+
+With all of the above, another independent test, model-labelled, reran the first finder's script, without a mapping or a fault. In about one run of four, `sendfile` results had zeros
+from an earlier end of the file to the end of their first page, such as from 1,322 in 12,953 bytes.
+
+We logged each request, reply, notification and agent command of the daemon, and checked the logs for two sequences.
+
+| Sequence | Found in about 60,000 appends |
+|---|---|
+| The size rises beyond a short page that has not been invalidated | 0. So the barrier and the wait for the next page, which we had suspected, were not the cause. |
+| A READ returns bytes beyond the size of an earlier reply to an agent that has not finished | 2, without visible zeros |
+
+With a truncation after every third append of one writer in place of every eighth, two of four runs with 42,000 appends failed. Both had the second sequence, at the offset of their zeros, 2,182 and 2,750:
+
+1. An append has taken its offset before the truncation. Its thread waits for a page, so the daemon moves its end from the size's bounds to `delayed_writes`.
+2. The daemon asks an agent to lower the size. That agent is slow, a second one finds that the kernel already has the right size, and the correction ends.
+3. The thread of the append raises the size. The daemon polls for that, and has not noticed it yet.
+4. The first agent now sends its GETATTR. The bounds are exact, so the reply is not recorded as a truncation. But it lowers the size, and the agent waits for the locked last page.
+5. The file grows, and the READ fills that page with the new bytes. The agent zeroes them, and a reader takes the page before the agent drops it.
+
+The reply to a `stat` or a lookup can do the same in step 4. Every reply with a size now passes `record_attribute_reply`, which records it as a truncation if a delayed write ends beyond that size.
+The READ then ends at that size or fails with EINTR, as for any other truncation.
+
+With the fix, six runs of that load with 94,000 appends had no zeros, and their logs had neither sequence.
 
 ## Tests
 
-`KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage` and `FillsNoShortPageWhileTheNextPageIsLocked`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.
+The three tests of `DelayedWriteReplyTest` fail without `record_attribute_reply`. For the first cause: `KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage` and `FillsNoShortPageWhileTheNextPageIsLocked`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.

@@ -493,6 +493,50 @@ TEST_F(KernelCacheTest, FillsShortPageOfAPageFaultThatBlocksTwoWrites) {
   waits_for_page_ = false;
 }
 
+// A delayed write has raised the size unnoticed. A reply lowers it again, and its thread waits for the page.
+class DelayedWriteReplyTest : public KernelCacheTest {
+ protected:
+  static constexpr uint64_t kTruncatedSize = 10;
+
+  DelayedWriteReplyTest() {
+    EXPECT_OK(simulator_.run(cache_.finish_extension(write_, node_, 0, 80)));
+    reply_applied_.set();
+    waits_for_page_ = true;
+    announce_size(1, kTruncatedSize);
+  }
+  void verify_appended_bytes_follow_the_zeroing() {
+    waits_for_page_ = false;
+    inspect_thread_ = [] { return true; };
+    simulator_.run_for(10ms);
+    cache_.record_size(kFile.inode, 1, 50);
+    EXPECT_ERROR(EINTR, read_first_page(50));
+    inspect_thread_ = [] { return false; };
+    announce_size(1, 50);
+    EXPECT_OK(read_first_page(50));
+  }
+
+  const Request write_ = make_request(FUSE_WRITE);
+};
+
+TEST_F(DelayedWriteReplyTest, LateAgentZeroesNoAppendedBytes) {
+  Request request = make_request(FUSE_GETATTR);
+  request.is_from_agent = true;
+  EXPECT_EQ(cache_.begin_getattr_reply(request, 0), kTruncatedSize);
+  verify_appended_bytes_follow_the_zeroing();
+}
+
+TEST_F(DelayedWriteReplyTest, StatZeroesNoAppendedBytes) {
+  const Request request = make_request(FUSE_GETATTR);
+  cache_.begin_getattr_reply(request, kTruncatedSize);
+  verify_appended_bytes_follow_the_zeroing();
+}
+
+TEST_F(DelayedWriteReplyTest, LookupZeroesNoAppendedBytes) {
+  const Request request = make_request(FUSE_LOOKUP);
+  ASSERT_OK(simulator_.run(cache_.make_entry_reply(request, node_, 1)));
+  verify_appended_bytes_follow_the_zeroing();
+}
+
 TEST_F(KernelCacheTest, FillsNoShortPageWhileTheNextPageIsLocked) {
   Event next_page_read;
   const auto read_next_page = [&]() -> Task<Reply> {
