@@ -129,18 +129,26 @@ void PageCacheTracker::record_unrequested_pages(InodeId inode, NodeId node_id, R
   state->cached.insert(range);
 }
 
-Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, Range range,
-                                                      ReadFunction read) {
+Task<Result<BufferList>> PageCacheTracker::read_pages(InodeId inode, NodeId node_id, uint64_t unique,
+                                                      Range range, ReadFunction read) {
   const StateReference state = acquire_state(inode);
-  // The kernel has one READ for a page. The supervisor has failed the other, which holds no lock any more.
-  // So its end does not count as an I/O error.
+  // The kernel has one READ for a page. The supervisor has failed the older one, which holds no lock any
+  // more. So its end does not count as an I/O error. It arrives second if it has waited in the backlog.
+  constexpr const char* kRepetitionMessage = "the kernel has repeated the READ";
+  const auto has_common_page = [&](const PendingRead& other) {
+    return other.node_id == node_id && other.range.overlaps(range);
+  };
+  if (std::ranges::any_of(state->reads, [&](const PendingRead& other) {
+        return has_common_page(other) && other.unique > unique;
+      }))
+    co_return make_error(ECANCELED, kRepetitionMessage);
   for (auto other = state->reads.begin(); other != state->reads.end();) {
     PendingRead& earlier = *other++;
-    if (earlier.node_id == node_id && earlier.range.overlaps(range))
-      state->finish_read(earlier, make_error(ECANCELED, "the kernel has repeated the READ"));
+    if (has_common_page(earlier)) state->finish_read(earlier, make_error(ECANCELED, kRepetitionMessage));
   }
   PendingRead pending;
   pending.node_id = node_id;
+  pending.unique = unique;
   pending.range = range;
   pending.start_time = environment_.runtime.get_time();
   state->reads.push_back(pending);

@@ -41,8 +41,10 @@ class PageCacheTracker {
   void record_unrequested_pages(InodeId inode, NodeId node_id, Range range);
 
   // Serves a READ that fills the pages of `range`. The caller replies without a suspension. Fails with EIO
-  // once it has lasted for operation_timeout, and while an invalidation of `range` has.
-  Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, Range range, ReadFunction read);
+  // once it has lasted for operation_timeout, and while an invalidation of `range` has. Fails with ECANCELED
+  // if an overlapping READ has a higher request id than `unique`.
+  Task<Result<BufferList>> read_pages(InodeId inode, NodeId node_id, uint64_t unique, Range range,
+                                      ReadFunction read);
   bool has_pending_reads(InodeId inode) const;
   bool has_pending_read_at(InodeId inode, NodeId node_id, uint64_t offset) const;
   // Cancels the ReadFunction of each running READ of `inode`, and calls it again.
@@ -68,6 +70,7 @@ class PageCacheTracker {
   struct PendingRead : ListHook {
     TimePoint start_time;
     NodeId node_id = 0;
+    uint64_t unique = 0;
     Range range;
     // Its ReadFunction is in progress, and has not been overtaken by an invalidation.
     bool is_running = false;

@@ -28,8 +28,8 @@ class CacheModel {
     const Mutex::Permit lock = co_await page.lock.acquire();
     if (page.version) co_return;
     co_await sleep_randomly();
-    const Result<BufferList> result = co_await tracker.read_pages(kInode, kNodeId, get_page_range(index),
-                                                                  std::bind_front(&CacheModel::read, this));
+    const Result<BufferList> result = co_await tracker.read_pages(
+        kInode, kNodeId, ++request_count, get_page_range(index), std::bind_front(&CacheModel::read, this));
     if (!result.ok()) co_return;
     page.version = result->front().size();
     EXPECT_EQ(page.version, version);
@@ -58,6 +58,7 @@ class CacheModel {
   Simulator simulator;
   std::array<Page, kPageCount> pages;
   size_t version = 1;
+  uint64_t request_count = 0;
   Duration read_latency{};
   bool is_revoking = false;
   Condition token_returned;
@@ -209,6 +210,24 @@ TEST(PageCacheTrackerTest, RestartedReadDoesNotWaitForItsFirstAttempt) {
   EXPECT_EQ(model.pages[0].version, model.version);
 }
 
+TEST(PageCacheTrackerTest, FailedReadFromTheBacklogDoesNotCancelItsRepetition) {
+  CacheModel model;
+  model.read_latency = 100ms;
+  const uint64_t failed_unique = ++model.request_count;
+  model.simulator.run(
+      [&]() -> Task<> {
+        TaskGroup reader(model.simulator.get_driver());
+        reader.spawn(model.fault_page(0));
+        co_await model.simulator.sleep_for(10ms);
+        EXPECT_ERROR(ECANCELED,
+                     co_await model.tracker.read_pages(kInode, kNodeId, failed_unique, {0, 2 * kSectorSize},
+                                                       std::bind_front(&CacheModel::read, &model)));
+        co_await reader.join();
+      },
+      1s);
+  EXPECT_EQ(model.pages[0].version, model.version);
+}
+
 TEST(PageCacheTrackerTest, SlowReadEndsUnderContinuousWrites) {
   CacheModel model;
   model.read_latency = 100ms;
@@ -229,8 +248,9 @@ TEST(PageCacheTrackerTest, InvalidationFailsAReadAheadThatHasLockedAFurtherPage)
   CacheModel model;
   const auto read_ahead = [&]() -> Task<> {
     const Mutex::Permit lock = co_await model.pages[2].lock.acquire();
-    EXPECT_ERROR(EIO, co_await model.tracker.read_pages(kInode, kNodeId, {0, 2 * kSectorSize},
-                                                        std::bind_front(&CacheModel::read, &model)));
+    EXPECT_ERROR(
+        EIO, co_await model.tracker.read_pages(kInode, kNodeId, ++model.request_count, {0, 2 * kSectorSize},
+                                               std::bind_front(&CacheModel::read, &model)));
   };
   model.simulator.run(
       [&]() -> Task<> {
