@@ -18,14 +18,24 @@ namespace {
 // FOPEN_DIRECT_IO has the race of splice.
 constexpr std::array<std::string_view, 5> kSizeReadingFunctions{
     "splice_read", "lseek", "generic_file_read_iter", "filemap_read", "buffered_read"};
+// The wait for a thread with a larger descriptor table is shorter than the inspection of that table.
+constexpr uint64_t kMaxInspectedTableSize = 256;
+// For each search. This takes about 120 ms, and the supervisor must finish within the margin of the lease.
+constexpr size_t kMaxInspectedDescriptorCount = 8192;
 
 // Returns those of `inodes` from which `thread` may splice. The inode number is compared without its device,
-// because a wrong match only causes a wait. fdinfo has it from Linux 5.14 on.
-std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<InodeId>& inodes) {
+// because a wrong match only causes a wait. fdinfo has it from Linux 5.14 on. `inspected_count` counts the
+// descriptors of the search.
+std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<InodeId>& inodes,
+                                   size_t& inspected_count) {
   // A worker of io_uring can splice from a registered file, which needs no descriptor.
   if (thread.read_name().starts_with("iou-wrk-")) return inodes;
+  if (inspected_count >= kMaxInspectedDescriptorCount ||
+      find_labelled_number(thread.read_file("status").value_or(""), "FDSize:") > kMaxInspectedTableSize)
+    return inodes;
   const auto descriptors = list_numbered_entries(absl::StrCat("/proc/", thread.get_id(), "/fdinfo"));
   if (!descriptors.ok()) return has_error(descriptors, ENOENT) ? std::set<InodeId>() : inodes;
+  inspected_count += descriptors->size();
   std::set<InodeId> open_inodes;
   for (const int descriptor : *descriptors) {
     const Result<std::string> text = thread.read_file(absl::StrCat("fdinfo/", descriptor));
@@ -78,23 +88,27 @@ Result<std::vector<int>> list_application_threads(const CallerThread& observer) 
   return thread_ids;
 }
 
-Result<std::vector<CallerThread>> list_runnable_threads(const CallerThread& observer) {
+// Returns the runnable threads, each with those of `inodes` from which it may splice.
+Result<OpenInodesByThread> list_runnable_threads(const std::set<InodeId>& inodes,
+                                                 const CallerThread& observer) {
   ASSIGN_OR_RETURN(const std::vector<int> thread_ids, list_application_threads(observer));
-  std::vector<CallerThread> threads;
+  OpenInodesByThread threads;
+  size_t inspected_count = 0;
   for (const int thread_id : thread_ids) {
     const CallerThread thread = observer.get_other_thread(thread_id);
     ASSIGN_OR_RETURN(const bool may_be_preempted, is_runnable(thread));
-    if (may_be_preempted) threads.push_back(thread);
+    if (may_be_preempted) threads[thread_id] = list_open_inodes(thread, inodes, inspected_count);
   }
   return threads;
 }
 
-Result<std::vector<RunnableThread>> find_barrier_threads(InodeId inode, const CallerThread& observer) {
-  ASSIGN_OR_RETURN(const std::vector<CallerThread> threads, list_runnable_threads(observer));
+// The read of a stack blocks while its thread is in execve, so this is no part of the shared search.
+Result<std::vector<RunnableThread>> find_barrier_threads(
+    InodeId inode, const std::shared_ptr<const OpenInodesByThread>& threads, const CallerThread& observer) {
   std::vector<RunnableThread> readers;
-  for (const CallerThread& thread : threads) {
-    if (!list_open_inodes(thread, {inode}).empty() || may_splice_without_descriptor(thread))
-      readers.emplace_back(thread.get_id(), kSizeReadingFunctions);
+  for (const auto& [thread_id, open_inodes] : *threads) {
+    if (open_inodes.contains(inode) || may_splice_without_descriptor(observer.get_other_thread(thread_id)))
+      readers.emplace_back(thread_id, kSizeReadingFunctions);
   }
   return readers;
 }
@@ -102,27 +116,43 @@ Result<std::vector<RunnableThread>> find_barrier_threads(InodeId inode, const Ca
 }  // namespace
 
 Result<SpliceReaders> find_splice_readers(const std::set<InodeId>& inodes, const CallerThread& observer) {
-  ASSIGN_OR_RETURN(const std::vector<CallerThread> threads, list_runnable_threads(observer));
+  ASSIGN_OR_RETURN(const OpenInodesByThread threads, list_runnable_threads(inodes, observer));
   SpliceReaders readers;
-  for (const CallerThread& thread : threads) {
-    for (const InodeId inode : list_open_inodes(thread, inodes))
-      readers.emplace(inode, RunnableThread(thread.get_id(), kSizeReadingFunctions));
+  for (const auto& [thread_id, open_inodes] : threads) {
+    for (const InodeId inode : open_inodes)
+      readers.emplace(inode, RunnableThread(thread_id, kSizeReadingFunctions));
   }
   return readers;
 }
 
-Task<> run_splice_barrier(Environment environment, CallTracker& calls, InodeId inode) {
-  if (!calls.get_kernel_features().splices_cached_pages) co_return;
-  environment.count_event("splice_barrier_count");
-  Backoff backoff(environment.runtime, kPeerRetry);
-  while (true) {
-    // A descriptor can be passed to any process without a request, so each search covers the whole machine.
-    Result<std::vector<RunnableThread>> threads =
-        co_await calls.inspect_thread(BlockingThreadPool::kSpliceBarrierQueue, getpid(), TimePoint::max(),
-                                      std::bind_front(find_barrier_threads, inode));
-    if (threads.ok()) {
-      co_return co_await calls.wait_for_runnable_threads(BlockingThreadPool::kSpliceBarrierQueue,
-                                                         *std::move(threads));
+// A descriptor can be passed to any process without a request, so each search covers the whole machine.
+Task<Status> SpliceBarrier::run_searches(std::monostate, const Batcher<Search>::Batch& searches) {
+  environment_.count_event("splice_barrier_search_count");
+  std::set<InodeId> inodes;
+  for (const std::shared_ptr<Search>& search : searches) inodes.insert(search->inode);
+  CO_ASSIGN_OR_RETURN(
+      OpenInodesByThread threads,
+      co_await calls_.inspect_thread(BlockingThreadPool::kSpliceSearchQueue, getpid(), TimePoint::max(),
+                                     std::bind_front(list_runnable_threads, inodes)));
+  const auto result = std::make_shared<const OpenInodesByThread>(std::move(threads));
+  for (const std::shared_ptr<Search>& search : searches) search->threads = result;
+  co_return Status();
+}
+
+Task<> SpliceBarrier::wait_for_readers(InodeId inode) {
+  if (!calls_.get_kernel_features().splices_cached_pages) co_return;
+  environment_.count_event("splice_barrier_count");
+  const auto search = std::make_shared<Search>();
+  search->inode = inode;
+  for (Backoff backoff(environment_.runtime, kPeerRetry);;) {
+    if ((co_await searches_.submit({}, search)).ok()) {
+      Result<std::vector<RunnableThread>> threads =
+          co_await calls_.inspect_thread(BlockingThreadPool::kSpliceBarrierQueue, getpid(), TimePoint::max(),
+                                         std::bind_front(find_barrier_threads, inode, search->threads));
+      if (threads.ok()) {
+        co_return co_await calls_.wait_for_runnable_threads(BlockingThreadPool::kSpliceBarrierQueue,
+                                                            *std::move(threads));
+      }
     }
     co_await backoff.wait_for_retry();
   }

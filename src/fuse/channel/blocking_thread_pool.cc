@@ -91,7 +91,9 @@ void BlockingThreadPool::SharedState::serve_queue(QueueId queue_id) {
   } else {
     unshare_descriptor_table({completion_descriptor});
   }
-  if (queue_id == kNotificationQueue || queue_id >= kFirstMountSearchQueue) raise_thread_priority();
+  if (queue_id == kNotificationQueue || queue_id == kSpliceBarrierQueue || queue_id == kSpliceSearchQueue ||
+      queue_id >= kFirstMountSearchQueue)
+    raise_thread_priority();
   std::unique_lock lock(mutex);
   Queue& queue = *queues.at(queue_id);
   while (true) {

@@ -28,6 +28,9 @@ class BlockingThreadPool {
   static constexpr QueueId kCgroupQueue = kNotificationQueue + 1;
   // A read of /proc/PID/maps waits for the mmap_lock of that process.
   static constexpr QueueId kMappingScanQueue = kCgroupQueue + 1;
+  // For the search that splice barriers share. Both have the event loop's priority: other nodes wait for
+  // them.
+  static constexpr QueueId kSpliceSearchQueue = kMappingScanQueue + 1;
   // Plus the id of the user. For inspections on which no request depends.
   static constexpr QueueId kFirstPrefetchQueue = QueueId{2} << 32;
   // Plus the id of the user. For the copies of split writes, which can wait for many pages of any file.
