@@ -249,6 +249,11 @@ Task<Status> FileReopener::refresh_inode(InodeId inode) {
     }
   }
   if (!attributes.ok()) co_return attributes.status();
+  // The handle of a directory has no node id.
+  context_.entries.record_acls(
+      inode, attributes->permission_version,
+      {attributes->mode, attributes->user_id, attributes->group_id, attributes->access_acl},
+      attributes->default_acl);
   for (const NodeReference& read_node : read_nodes) context_.cache.resume_announcements(read_node);
   tasks_.spawn(correct_attributes(*attributes));
   co_return Status();

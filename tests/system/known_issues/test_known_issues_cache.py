@@ -4,8 +4,10 @@ import contextlib
 import os
 import select
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from acl_support import DEFAULT_ACL, encode_acl
 from delayed_processes import occupy_processor
 from fault_support import SHORT_LEASE
 from containers import run_node_in_pid_namespace
@@ -53,6 +55,21 @@ def test_getcwd_gives_no_old_path_while_the_node_is_out_of_the_cluster(short_lea
         (remote / "old").rename(remote / "new")
         with contextlib.suppress(OSError):
             assert os.getcwd() == str(local / "new")
+
+
+@mark_known_issue("the kernel answers getxattr on a descriptor from its cached ACL")
+def test_descriptor_shows_no_old_acl_during_a_lapse(short_lease_cluster):
+    local_path, remote_path = short_lease_cluster.get_paths("directory")
+    remote_path.mkdir()
+    old_acl = encode_acl(users=[(1234, 6)])
+    os.setxattr(remote_path, DEFAULT_ACL, old_acl)
+    with open_descriptor(local_path, os.O_RDONLY) as descriptor, ThreadPoolExecutor(1) as executor:
+        os.getxattr(descriptor, DEFAULT_ACL)
+        with pause_node(short_lease_cluster):
+            os.setxattr(remote_path, DEFAULT_ACL, encode_acl(users=[(1235, 6)]))
+            result = executor.submit(os.getxattr, descriptor, DEFAULT_ACL)
+            wait([result], timeout=1)
+        assert result.exception() is not None or result.result() != old_acl
 
 
 @mark_known_issue("only a running process can drop cached pages", strict=True)

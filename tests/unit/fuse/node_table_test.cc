@@ -34,6 +34,25 @@ TEST(NodeTableTest, OlderNoticeOfAnAclIsIgnored) {
   EXPECT_EQ(node->attributes.access_acl, "");
 }
 
+TEST(NodeTableTest, AllIdsOfAnInodeGetTheNewestAcl) {
+  Metrics metrics;
+  std::vector<NodeId> invalidated_ids;
+  NodeTable nodes(metrics, [&](KernelNode& node) { invalidated_ids.push_back(node.id); });
+  const NodeReference first_node = nodes.add_private_lookup(kFileAttributes, kFileLocation);
+  fs::Attributes changed = kFileAttributes;
+  changed.permission_version = 1;
+  changed.access_acl = "first";
+  const NodeReference second_node = nodes.add_private_lookup(changed, kFileLocation);
+  EXPECT_EQ(first_node->attributes.access_acl, "first");
+  EXPECT_EQ(invalidated_ids, std::vector{first_node->id});
+
+  changed.permission_version = 2;
+  changed.access_acl = "second";
+  second_node->record_attributes(changed);
+  EXPECT_EQ(first_node->attributes.access_acl, "second");
+  EXPECT_EQ(nodes.add_lookup(kFileAttributes, kFileLocation)->attributes.access_acl, "second");
+}
+
 TEST(NodeTableTest, GivesNewIdAfterTruncationAndIgnoresLateResult) {
   Metrics metrics;
   NodeTable nodes(metrics);
