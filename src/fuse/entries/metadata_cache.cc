@@ -60,6 +60,7 @@ void MetadataCache::prepare_reply(const Request& request, Reply& reply) {
       request.has_opcode(FUSE_LOOKUP) && request.header.nodeid == FUSE_ROOT_ID && !request.is_from_agent;
   if (!reply.ok() || request.is_from_agent || !request.has_opcode(FUSE_GETATTR, FUSE_LOOKUP)) return;
   suspend_grants_after_move();
+  end_grants_after_pause();
   if (request.has_opcode(FUSE_LOOKUP)) {
     auto entry = decode_reply<fuse_entry_out>(*reply);
     add_entry_timeouts(request, entry);
@@ -192,6 +193,19 @@ void MetadataCache::suspend_grants_after_move() {
   if (move_sequence_ != old_sequence) suspend_grants();
 }
 
+void MetadataCache::end_grants_after_pause() {
+  if (suspension_end_ == TimePoint::max()) return;
+  // A shorter pause, or step of a clock, is within the margin that each grant leaves.
+  const Duration paused_time = environment_.runtime.get_uncounted_time(start_time_);
+  if (paused_time <= LeaseTiming(environment_.config).cache_margin) return;
+  environment_.logger.warn(
+      "use_kernel_cache is off until the next mount, because the machine has been paused or suspended for {} "
+      "ms",
+      paused_time / 1ms);
+  suspension_end_ = TimePoint::max();
+  suspend_grants();
+}
+
 void MetadataCache::revoke_attributes(InodeId inode) {
   const auto entry = inodes_.find(inode);
   if (entry == inodes_.end() || entry->second.granted_node == nullptr) return;
@@ -202,7 +216,7 @@ void MetadataCache::revoke_attributes(InodeId inode) {
 }
 
 void MetadataCache::suspend_grants() {
-  suspension_end_ = environment_.runtime.get_time() + kQuietDuration;
+  suspension_end_ = std::max(suspension_end_, environment_.runtime.get_time() + kQuietDuration);
   for (const auto& [inode, state] : inodes_) revoke_attributes(inode);
 }
 

@@ -62,6 +62,8 @@ class MetadataCache {
   // Revokes all attributes, and grants nothing for a while. The kernel then sends every request of a call.
   void suspend_grants();
   void suspend_grants_after_move();
+  // Ends all grants for good if the machine has been paused or suspended, which stops the kernel's timeouts.
+  void end_grants_after_pause();
   void handle_change(InodeId inode);
   // Sets `released` once an invalidation can reach the inode that a LOOKUP reply creates in the kernel.
   Task<> confirm_inode(NodeReference node, std::shared_ptr<Event> next_request,
@@ -86,6 +88,7 @@ class MetadataCache {
   // No attributes or entries, and no entries, are granted before these times.
   TimePoint suspension_end_ = TimePoint::min();
   TimePoint entry_suspension_end_ = TimePoint::min();
+  const TimePoint start_time_ = environment_.runtime.get_time();
   // The highest sequence number in the DirectoryMoves that have been seen.
   uint64_t move_sequence_ = 0;
   bool has_sweep_task_ = false;

@@ -234,6 +234,20 @@ TEST_P(MetadataCacheTest, ReplyThatIsWrittenAfterAPauseHasNoTimeout) {
   process_.resume();
 }
 
+TEST_P(MetadataCacheTest, KernelCachesNothingAfterAPauseOfTheMachine) {
+  fill_caches();
+  process_.pause_machine();
+  simulator_.run_for(1s);
+  process_.resume_machine(PauseVisibility::kWallClock);
+  run_for(10s);
+  for (int index = 0; index < 400; ++index) {
+    const uint64_t old_request_count = kernel_.get_request_count();
+    run_stat();
+    ASSERT_GT(kernel_.get_request_count(), old_request_count);
+    run_for(5ms);
+  }
+}
+
 // Each change raises an owner or the size of the path, so an outdated result is too low.
 class RandomChangeTest : public MetadataCacheTest {
  protected:
