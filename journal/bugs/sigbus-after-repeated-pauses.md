@@ -19,4 +19,13 @@ So a thread had lowered the cached size and waited for the locked last page. The
 only `kMarkerRemovalTimeout`, which is 2 s, and each pause was longer. By reading, the READ then gets appended bytes that the agent would zero, and fails with EINTR. No failed READ was logged to confirm that last step.
 
 `KernelCacheTest.StalledPageFaultThatBlocksTheRemovalOfAMarkerSucceeds` is an expected failure that shows this sequence with a model of the kernel and a READ of 3 s.
-Left to try: exclude the daemon's pauses from that timeout.
+
+## Fix for pauses
+
+The three waits that use `kMarkerRemovalTimeout` now count twenty sleeps of 100 ms, so a pause of any length counts as one. `PageFaultThatBlocksTheRemovalOfAMarkerOutlastsAPauseOfTheDaemon` fails without that.
+The fix is verified on the model only, because no test of the repository has shown the bug on a mount.
+
+## Left
+
+A READ that takes 2 s for another reason, such as a slow disk or a slow rejoin, still fails, and the expected failure stays. The timeout cannot be removed: that READ may wait for a token whose holder waits for this raise.
+Returning the bytes in place of the error would show zeros in the mapping.

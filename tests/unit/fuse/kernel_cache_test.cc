@@ -63,6 +63,15 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
     const auto read = [file_size]() -> Task<Reply> { co_return BufferList{Buffer::allocate(file_size)}; };
     return simulator_.run(cache_.read_pages(make_request(FUSE_READ), {0, kSectorSize}, read)).status();
   }
+  // Returns the GETATTR of an agent that has lowered the size to 100, and waits for the page of a fault.
+  Request block_marker_removal_on_page_fault() {
+    EXPECT_OK(read_first_page(100));
+    Request removal = make_request(FUSE_GETATTR);
+    removal.thread->add_unapplied_reply(removal, *node_, SizeEffect::kNone).truncated_size = 100;
+    inspect_thread_ = [] { return true; };
+    is_in_page_fault_ = true;
+    return removal;
+  }
   void announce_size(uint64_t generation, uint64_t size) {
     simulator_.run(cache_.update_size(kFile.inode, generation, size));
   }
@@ -369,14 +378,28 @@ TEST_F(KernelCacheTest, KeepsTruncatedSizeForPageFaultThatBlocksTheTruncation) {
   EXPECT_EQ(cached_.size, 200);
 }
 
+TEST_F(KernelCacheTest, PageFaultThatBlocksTheRemovalOfAMarkerOutlastsAPauseOfTheDaemon) {
+  const Request removal = block_marker_removal_on_page_fault();
+  TaskGroup tasks(simulator_.get_environment().runtime);
+  tasks.spawn(cache_.update_size(kFile.inode, 0, 200));
+  simulator_.run_for(100ms);
+  simulator_.get_driver().pause();
+  simulator_.run_for(6s);
+  simulator_.get_driver().resume();
+  const auto read = [&]() -> Task<Reply> {
+    co_await simulator_.sleep_for(500ms);
+    co_return BufferList{Buffer::allocate(cache_.get_page_read_limit(*node_).value_or(200))};
+  };
+  EXPECT_OK(simulator_.run(cache_.read_pages(make_request(FUSE_READ), {0, kSectorSize}, read)));
+  inspect_thread_ = [] { return false; };
+  simulator_.run(tasks.join());
+  EXPECT_EQ(cached_.size, 200);
+}
+
 // An open bug: the raise waits only for kMarkerRemovalTimeout, and the READ then has bytes that the agent
 // would zero.
 TEST_F(KernelCacheTest, StalledPageFaultThatBlocksTheRemovalOfAMarkerSucceeds) {
-  ASSERT_OK(read_first_page(100));
-  const Request removal = make_request(FUSE_GETATTR);
-  removal.thread->add_unapplied_reply(removal, *node_, SizeEffect::kNone).truncated_size = 100;
-  inspect_thread_ = [] { return true; };
-  is_in_page_fault_ = true;
+  const Request removal = block_marker_removal_on_page_fault();
   TaskGroup tasks(simulator_.get_environment().runtime);
   tasks.spawn(cache_.update_size(kFile.inode, 0, 200));
   const auto read = [&]() -> Task<Reply> {
