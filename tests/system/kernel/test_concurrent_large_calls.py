@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 from client_scripts import start_script
 from harness import KIB, MIB, wait_until
@@ -58,15 +59,20 @@ def start_large_reads(cluster):
 
 
 def test_killed_threaded_reader_delays_no_other_read(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="1MiB")
+    """The split calls of the killed threads expire only at operation_timeout, which outlasts this test."""
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, fuse_request_size="1MiB",
+                           operation_timeout="3600s")
     path = cluster.mounts[0] / "small"
     path.write_bytes(bytes(128 * KIB))
     for _ in range(3):
-        with start_large_reads(cluster) as reader:
+        with (start_large_reads(cluster) as reader, ThreadPoolExecutor(1) as executor,
+              contextlib.ExitStack() as stack):
+            # A waiting read cannot be interrupted, so a failure of the test must end the daemon.
+            stack.callback(cluster.kill, "node-0")
             reader.kill()
-            # The split calls of its threads would expire at operation_timeout, after 55 s.
+            assert executor.submit(path.read_bytes).result(timeout=120) == bytes(128 * KIB)
             reader.wait(timeout=40)
-        assert path.read_bytes() == bytes(128 * KIB)
+            stack.pop_all()
 
 
 def test_sendfile_succeeds_beside_large_reads(make_cluster):
