@@ -35,5 +35,5 @@ In run 2, the median machine was 75 to 79% busy during the steady part, stolen t
 
 In run 3, a new leader had its role 2 s after the cut. It fenced the old one 4.1 s later, and ended both replays after 3.0 s more. No call ended for about 9 s.
 
-The checkpoint's role still moved four times in run 1, 7 to 33 s apart, mostly among the three spare nodes and for stolen time or saturation. No move cost a visible stall. The first metanode of
-each new file was the same machine with ranks, which gave the role away within 2 s of the start. After run 3's fault, the log's role stayed on a machine with ranks for the rest of the job, and the rate was 0.87 of that before.
+The checkpoint's role still moved four times in run 1, 7 to 33 s apart, mostly among the three spare nodes and for stolen time or saturation. The lowest rate, 13.7 GB/s, coincides with a move of the log's role. The first metanode of
+each new file was the same machine with ranks, which gave the role away within 2 s of the start. After run 3's fault, one of the two roles stayed on a machine with ranks for the rest of the job, and the rate was 0.87 of that before.
