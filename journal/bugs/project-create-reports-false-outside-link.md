@@ -1,4 +1,4 @@
-# `project create` reports an outside link that does not exist (open)
+# `project create` reports an outside link that does not exist
 
 Found in release 0.5.0 by an independent test of the features, model-labelled.
 
@@ -6,12 +6,13 @@ A program made 20 hard links a second within a tree of 1,500 directories. All 15
 
 ## Cause
 
-This is from reading the code. `ProjectScanner::check_entries` compares the links that one walk has seen with a later link count. Each of the three walks forgets the earlier links, and the command fails if each has any incomplete file.
+`ProjectScanner::check_entries` compares the links that one walk has seen with a later link count. Each of the three walks forgets the earlier links, and the command fails if each has any incomplete file.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Keep the links of earlier walks. Refuse only for a file that is incomplete in two successive walks with an unchanged change time.
+The check refuses only a file that is incomplete in all three walks. A file with an outside link that appears meanwhile is still refused by the assignment, whose set of unassigned files cannot grow.
+A program that keeps adding and removing links of one file can still fail all three walks.
 
 ## Test
 
-`test_project_is_created_while_files_are_linked_within_its_tree` is an expected failure.
+`ProjectTest.ScanSucceedsWhileNewFilesAreLinkedWithinTheTree`

@@ -1,4 +1,4 @@
-# The project scan locks the directories of all links of a file at once (open)
+# The project scan locks the directories of all links of a file at once
 
 An independent operator test, model-labelled, found it.
 
@@ -16,8 +16,11 @@ Each directory of a tree has a hard link to one file. One node uses the tree, an
 
 `ProjectScanner::assign_linked_file` passes the directories of all links to one `InodeOwner::take_over`. That acquires their tokens and opens their objects one at a time, and keeps every pin until the end.
 
-## Suggested fix
+## Fix
 
-Verify the links in bounded steps. Record the file's link count and change time first, and let the last transaction lock only the file and check that both are unchanged.
+The scan counts the links under one directory lock at a time. The last transaction locks only the file, and checks that its link count and its new `link_version` are those from before the count.
 
-Test: `test_project_scan_of_a_file_with_many_links_blocks_no_directory`, an expected failure.
+Two simpler designs were rejected unbuilt. The change time cannot stand in for `link_version`: a file that is being written would never be assigned. And the version alone is not enough, because it counts only
+changes that leave several names: after an unlink of the second name, a rename could take the first out of the tree unseen. So the link count must be unchanged too.
+
+Test: `ProjectTest.LinkThatMovesDuringTheCountOfTheLinksIsRefused`. Its rename waits for ever if the count holds the other locks, and it detects the absence of the guard `project_link_version`.

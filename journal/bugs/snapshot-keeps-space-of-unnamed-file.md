@@ -1,4 +1,4 @@
-# A snapshot keeps the space of an `O_TMPFILE` file (open)
+# A snapshot keeps the space of an `O_TMPFILE` file
 
 Found in release 0.5.0 by an independent test of the features, model-labelled.
 
@@ -6,12 +6,15 @@ An unnamed file of 100 MiB was open during `snapshot create`, and was then close
 
 ## Cause
 
-This is from reading the code. `SnapshotCoverage::select_for_inode` treats an inode with `is_linkable` as covered by all snapshots.
+`SnapshotCoverage::select_for_inode` treats an inode with `is_linkable` as covered by all snapshots.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Cover a linkable inode by no snapshot, and store the epoch of its first link as a lower bound of the covering ids.
+No snapshot covers such an inode, and its first link stores `first_link_epoch`, up to which none covers it later. Without that bound, an overwrite after the link would store a version without a header version, and no purge would find it.
+A file of which 0.5.0 has stored versions keeps its coverage, because fsck would report those versions otherwise.
+
+The same coverage [deadlocked a full cluster](closing-unnamed-files-deadlocks.md).
 
 ## Test
 
-`test_snapshot_keeps_no_space_of_an_unnamed_file` is an expected failure.
+`SnapshotTest.UnnamedFileIsOnlyInTheSnapshotsAfterItsFirstLink`

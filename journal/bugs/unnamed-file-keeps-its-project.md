@@ -1,4 +1,4 @@
-# An `O_TMPFILE` file cannot be linked after a change of its project (open)
+# An `O_TMPFILE` file cannot be linked after a change of its project
 
 Found in release 0.5.0 by an independent test of the features, model-labelled.
 
@@ -6,12 +6,12 @@ The file was open during `project create` or `project remove`. Afterwards, `link
 
 ## Cause
 
-This is from reading the code. `ProjectScanner` finds inodes only through directory entries, so the file keeps its old project, and `check_project_boundary` refuses the link.
+`ProjectScanner` finds inodes only through directory entries, so the file keeps its old project, and `check_project_boundary` refuses the link.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Store the directory of the creation in a linkable inode. Let the first link assign the target's project, with credit, if that directory now belongs to it.
+The inode stores the directory of its creation as `parent`. Its first link gives it the project of the target, if that directory has the same one. That takes no credit, like the scan itself, and until then the file counts toward its earlier project.
 
 ## Test
 
-`test_unnamed_file_can_be_linked_after_its_directory_becomes_a_project` is an expected failure.
+`ProjectTest.UnnamedFileFollowsTheDirectoryOfItsCreation`

@@ -43,6 +43,8 @@ void add_entry(LockedInode& directory, InodeChange& change, const std::string& n
   if (S_ISDIR(entry.type())) {
     record.set_link_count(record.link_count() + 1);
     child.record.set_parent(directory.get_id());
+  } else if (child.record.link_count() > 1) {
+    child.record.set_link_version(child.record.link_version() + 1);
   }
   record_modification(record, get_next_time(record, clock));
   record_change(child.record, clock);

@@ -80,7 +80,11 @@ Task<Status> ProjectScanner::assign_root(GrowthReservation& reservation) {
 
 Task<Status> ProjectScanner::walk_until_links_are_complete(Visitor visit) {
   for (int count = 0; count < kMaxWalkCount; ++count) {
+    const std::map<InodeId, LinkedFile> earlier_files = std::exchange(linked_files_, {});
     CO_RETURN_IF_ERROR(co_await walk_tree(visit));
+    // Each walk can overlap a new link, but a file with a link outside the tree is incomplete in all of them.
+    if (count > 0 && visit == &ProjectScanner::check_entries)
+      std::erase_if(linked_files_, [&](const auto& entry) { return !earlier_files.contains(entry.first); });
     if (linked_files_.empty()) co_return Status();
   }
   co_return make_error(EXDEV, fmt::format("{} has a hard link outside the directory ({} such files)",
@@ -89,7 +93,6 @@ Task<Status> ProjectScanner::walk_until_links_are_complete(Visitor visit) {
 
 Task<Status> ProjectScanner::walk_tree(Visitor visit) {
   directories_ = {{.id = root_}};
-  linked_files_.clear();
   // `visit` extends the deque, which invalidates its iterators, but no reference.
   for (size_t index = 0; index < directories_.size();) {
     const Directory& directory = directories_[index++];
@@ -120,7 +123,7 @@ Task<Status> ProjectScanner::check_entries(const Directory& directory, const Ent
       co_return make_nesting_error(directory.path + entry.name);
     if (S_ISDIR(record->mode())) {
       directories_.push_back({entry.inode, directory.path + entry.name + '/'});
-    } else if (add_link(directory, entry, record->link_count())) {
+    } else if (add_link(directory, entry, *record)) {
       linked_files_.erase(entry.inode);
     }
   }
@@ -136,8 +139,9 @@ Task<Status> ProjectScanner::assign_entries(const Directory& directory, const En
     return try_assign_entries(directory, entries, linked_ids, reservation);
   }));
   for (const InodeId id : linked_ids) {
+    CO_ASSIGN_OR_RETURN(const uint32_t link_count, co_await count_found_links(id));
     CO_RETURN_IF_ERROR(co_await run_with_reservation(
-        context_, std::bind_front(&ProjectScanner::assign_linked_file, this, id)));
+        context_, std::bind_front(&ProjectScanner::assign_linked_file, this, id, link_count)));
   }
   co_return Status();
 }
@@ -170,7 +174,7 @@ Task<Status> ProjectScanner::try_assign_entries(const Directory& directory, cons
     } else if (record.project() == project_) {
       continue;
     } else if (record.link_count() > 1 && project_ != 0 && GYREFS_GUARD(project_link_count)) {
-      if (add_link(directory, entry, record.link_count())) linked_ids.insert(entry.inode);
+      if (add_link(directory, entry, record)) linked_ids.insert(entry.inode);
       continue;
     }
     linked_files_.erase(entry.inode);
@@ -180,26 +184,36 @@ Task<Status> ProjectScanner::try_assign_entries(const Directory& directory, cons
   co_return co_await owner_.apply(std::move(change));
 }
 
-bool ProjectScanner::add_link(const Directory& directory, const DirectoryEntry& entry, uint32_t link_count) {
+bool ProjectScanner::add_link(const Directory& directory, const DirectoryEntry& entry,
+                              const proto::Inode& record) {
   LinkedFile& file = linked_files_[entry.inode];
   file.path = directory.path + entry.name;
   file.links.emplace(directory.id, entry.name);
-  return file.links.size() >= link_count;
+  file.link_count = record.link_count();
+  file.link_version = record.link_version();
+  return file.links.size() >= record.link_count();
 }
 
-Task<Status> ProjectScanner::assign_linked_file(InodeId id, GrowthReservation& reservation) {
-  const std::set<Link>& links = linked_files_.at(id).links;
-  std::set<InodeId> ids{id};
-  for (const auto& [directory, name] : links) ids.insert(directory);
-  CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await owner_.take_over(std::move(ids)));
+Task<Result<uint32_t>> ProjectScanner::count_found_links(InodeId id) {
   uint32_t link_count = 0;
-  for (const auto& [directory, name] : links) {
+  for (const auto& [directory, name] : linked_files_.at(id).links) {
+    CO_ASSIGN_OR_RETURN(const LockedInodes locked, co_await owner_.take_over({directory}));
     CO_RETURN_IF_ERROR(check_directory(locked.at(directory)));
     CO_ASSIGN_OR_RETURN(const bool is_linked, co_await has_link(locked.at(directory), name, id));
     link_count += is_linked ? 1 : 0;
   }
+  co_return link_count;
+}
+
+Task<Status> ProjectScanner::assign_linked_file(InodeId id, uint32_t link_count,
+                                                GrowthReservation& reservation) {
+  CO_ASSIGN_OR_RETURN(LockedInodes locked, co_await owner_.take_over({id}));
   LockedInode& file = locked.at(id);
-  if (file.is_live() && file.record.link_count() != link_count) co_return Status();
+  const LinkedFile& found = linked_files_.at(id);
+  const bool has_same_links =
+      file.record.link_count() == found.link_count &&
+      (file.record.link_version() == found.link_version || !GYREFS_GUARD(project_link_version));
+  if (file.is_live() && (!has_same_links || link_count != found.link_count)) co_return Status();
   if (file.is_live()) {
     file.record.set_project(project_);
     InodeChange change{.reservation = &reservation};

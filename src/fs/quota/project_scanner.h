@@ -36,6 +36,9 @@ class ProjectScanner {
   struct LinkedFile {
     std::string path;
     std::set<Link> links;
+    // As of the last link that was found.
+    uint32_t link_count = 0;
+    uint64_t link_version = 0;
   };
   using Entries = std::vector<DirectoryEntry>;
   using Visitor = Task<Status> (ProjectScanner::*)(const Directory&, const Entries&);
@@ -51,10 +54,13 @@ class ProjectScanner {
   // Adds the files of which all links are found to `linked_ids`, and assigns the other entries.
   Task<Status> try_assign_entries(const Directory& directory, const Entries& entries,
                                   std::set<InodeId>& linked_ids, GrowthReservation& reservation);
-  // Returns true once `link_count` links of the file are found.
-  bool add_link(const Directory& directory, const DirectoryEntry& entry, uint32_t link_count);
-  // Assigns the file `id` if its LinkedFile has exactly its links.
-  Task<Status> assign_linked_file(InodeId id, GrowthReservation& reservation);
+  // Returns true once as many links of the file are found as `record` has.
+  bool add_link(const Directory& directory, const DirectoryEntry& entry, const proto::Inode& record);
+  // Counts the links in the LinkedFile of `id` that still exist. Locks one directory at a time.
+  Task<Result<uint32_t>> count_found_links(InodeId id);
+  // Assigns the file `id` if `link_count` covers all its links, and they have not changed since before the
+  // count.
+  Task<Status> assign_linked_file(InodeId id, uint32_t link_count, GrowthReservation& reservation);
   Task<Status> finish_directory(InodeId id, GrowthReservation& reservation);
   // Fails with EBUSY if another scan has given `directory` a different project.
   Status check_directory(const LockedInode& directory) const;

@@ -21,7 +21,8 @@ SnapshotCoverage SnapshotCoverage::select_for_inode(const cluster::SnapshotList&
   coverage.epoch = std::max(coverage.epoch, get_snapshot_epoch(record));
   const bool is_unlinked = record.link_count() == 0 && !record.is_linkable();
   std::erase_if(coverage.ids, [&](cluster::SnapshotId id) {
-    return (is_unlinked && id > record.unlink_epoch()) ||
+    return is_hidden_from_snapshots(record) || id <= record.first_link_epoch() ||
+           (is_unlinked && id > record.unlink_epoch()) ||
            (id <= record.snapshot_loss_epoch() && GYREFS_GUARD(salvaged_snapshot));
   });
   return coverage;

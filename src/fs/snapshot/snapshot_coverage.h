@@ -26,6 +26,11 @@ struct SnapshotCoverage {
   std::vector<cluster::SnapshotId> ids;
 };
 
+// Returns true for a file from O_TMPFILE without a name, unless disk format 5 has stored versions of it.
+inline bool is_hidden_from_snapshots(const proto::Inode& record) {
+  return record.is_linkable() && !record.has_versions();
+}
+
 // Returns the latest snapshot epoch in which the inode was changed.
 inline Epoch get_snapshot_epoch(const proto::Inode& record) {
   return std::max(record.birth(), record.purge_epoch());

@@ -66,31 +66,3 @@ def test_lapsed_node_resumes_beside_a_refused_repair(make_cluster):
         cluster.resume("node-1")
         has_resumed = is_successful(os.write, descriptor, b"data")
     assert (repair.returncode, has_resumed) == (1, True)
-
-
-def create_linked_directories(root, indexes):
-    for index in indexes:
-        (root / f"run{index}").mkdir()
-        os.link(root / "terrain", root / f"run{index}/terrain")
-
-
-@mark_known_issue("the scan locks the directories of all links of a file at once", strict=False)
-def test_project_scan_of_a_file_with_many_links_blocks_no_directory(make_cluster):
-    directory_count, worker_count = 20000, 4
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1)
-    root, remote_root = cluster.get_paths("runs")
-    root.mkdir()
-    (root / "terrain").touch()
-    run_concurrently([
-        functools.partial(create_linked_directories, root, range(worker, directory_count, worker_count))
-        for worker in range(worker_count)])
-    longest_duration = 0
-    with subprocess.Popen(make_command("project", "create", remote_root)) as scan:
-        while scan.poll() is None:
-            start_time = time.monotonic()
-            for index in range(0, directory_count, directory_count // 10):
-                is_successful(os.listdir, root / f"run{index}")
-            longest_duration = max(longest_duration, time.monotonic() - start_time)
-            time.sleep(0.1)
-    assert scan.returncode == 0
-    assert longest_duration < 2

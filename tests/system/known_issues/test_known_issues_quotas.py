@@ -61,33 +61,3 @@ def test_file_that_is_removed_after_estale_frees_its_quota(cluster):
         wait_until(lambda: not is_successful(os.fstat, descriptor))
         (project / "old").unlink()
     assert is_successful((project / "new").write_bytes, b"data")
-
-
-@mark_known_issue("the scan finds inodes only through directory entries", strict=True)
-def test_unnamed_file_can_be_linked_after_its_directory_becomes_a_project(cluster):
-    tree = cluster.mounts[0] / "tree"
-    tree.mkdir()
-    with (open_descriptor(tree, os.O_RDONLY) as directory,
-          open_descriptor(tree, os.O_TMPFILE | os.O_WRONLY) as descriptor):
-        run_gyrefs("project", "create", tree)
-        link_file = functools.partial(os.link, dst_dir_fd=directory, follow_symlinks=True)
-        assert is_successful(link_file, f"/proc/self/fd/{descriptor}", "result")
-
-
-@mark_known_issue("each walk compares the links that it has seen with a later link count")
-def test_project_is_created_while_files_are_linked_within_its_tree(cluster):
-    tree, remote_tree = cluster.get_paths("tree")
-    # The scan visits the other directories between these two.
-    for name in ["published", *(f"archive-{index}" for index in range(1500)), "work"]:
-        (tree / name).mkdir(parents=True)
-    indexes = itertools.count()
-
-    def publish_file():
-        index = next(indexes)
-        (tree / f"work/{index}").touch()
-        is_successful(os.link, tree / f"work/{index}", tree / f"published/{index}")
-        time.sleep(0.01)
-
-    [result] = run_concurrently([lambda: run_gyrefs("project", "create", remote_tree, check=False)],
-                                background=[publish_file])
-    assert result.returncode == 0, result.stderr

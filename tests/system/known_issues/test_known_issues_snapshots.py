@@ -39,22 +39,6 @@ def test_snapshot_contains_a_copy_whole_or_not_at_all(make_cluster):
     assert (mount / ".snapshots/backup/target").stat().st_size in (0, copied_size)
 
 
-@mark_known_issue("all snapshots cover an inode that can still be linked", strict=True)
-def test_snapshot_keeps_no_space_of_an_unnamed_file(make_cluster):
-    cluster = make_cluster(nodes=1, **SERVERS)
-    mount, size = cluster.mounts[0], 100 * MIB
-
-    def get_free_bytes():
-        return get_status(cluster)["capacity"]["free_bytes"]
-
-    initial_free_bytes = get_free_bytes()
-    with open_descriptor(mount, os.O_TMPFILE | os.O_RDWR) as descriptor:
-        os.write(descriptor, bytes(size))
-        wait_until(lambda: initial_free_bytes - get_free_bytes() > size // 2)
-        run_gyrefs("snapshot", "create", mount, "backup")
-    wait_until(lambda: initial_free_bytes - get_free_bytes() < size // 2, timeout=15)
-
-
 @mark_known_issue("the times are those of the creation of the newest snapshot", strict=True)
 def test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory(make_cluster):
     mount = make_cluster(nodes=1, **SERVERS).mounts[0]

@@ -166,5 +166,62 @@ TEST_F(ProjectTest, ScanIsCompleteUnderRandomRenames) {
   }
 }
 
+TEST_F(ProjectTest, LinkThatMovesDuringTheCountOfTheLinksIsRefused) {
+  const InodeId first = create(root_, "first", S_IFDIR);
+  const InodeId second = create(root_, "second", S_IFDIR);
+  const InodeId last = create(root_, "last", S_IFDIR);
+  const InodeId file = create(first, "file");
+  const InodeId marker = create(second, "marker");
+  for (int index = 0; index < 200; ++index) create(last, std::to_string(index));
+  ASSERT_OK(link(file, second, "file"));
+  ASSERT_OK(link(file, last, "file"));
+  const auto result = start_scan(scanner_, root_);
+  wait_for_assignment(marker);
+  // The count waits for this lock, and holds no other meanwhile.
+  auto directory = scanner_.get_process().run(scanner_.get_instance().get_owner().lock(second));
+  simulator_.run_for(2s);
+  ASSERT_OK(rename(first, "file", outside_, "file"));
+  directory = LockedInode();
+  EXPECT_ERROR(EXDEV, finish_scan(result));
+  EXPECT_EQ(get_project(file), 0);
+}
+
+TEST_F(ProjectTest, ScanSucceedsWhileNewFilesAreLinkedWithinTheTree) {
+  const InodeId published = create(root_, "published", S_IFDIR);
+  for (int index = 0; index < 300; ++index) create(root_, std::to_string(index), S_IFDIR);
+  const InodeId work = create(root_, "work", S_IFDIR);
+  const auto result = start_scan(scanner_, root_);
+  for (int index = 0; !result->has_value(); ++index) {
+    const std::string name = std::to_string(index);
+    // A file that the scan has not reached cannot enter an assigned directory.
+    EXPECT_THAT(get_error_number(link(create(work, name), published, name)), testing::AnyOf(0, EXDEV));
+  }
+  ASSERT_OK(finish_scan(result));
+  expect_complete_project();
+}
+
+TEST_F(ProjectTest, UnnamedFileFollowsTheDirectoryOfItsCreation) {
+  const InodeId work = create(root_, "work", S_IFDIR);
+  const auto create_unnamed_file = [&](InodeId directory) {
+    const NewInode properties{.mode = S_IFREG | 0600, .is_unnamed = true};
+    const InodeId inode =
+        user_.run([=](FileSystem& fs) { return fs.create(directory, "", properties); })->inode;
+    user_.get_handle(inode);
+    return inode;
+  };
+  const InodeId inner_file = create_unnamed_file(work);
+  const InodeId outer_file = create_unnamed_file(outside_);
+  ASSERT_OK(finish_scan(start_scan(scanner_, root_)));
+  EXPECT_ERROR(EXDEV, link(outer_file, root_, "outer"));
+  ASSERT_OK(link(inner_file, root_, "inner"));
+  expect_complete_project();
+
+  const InodeId later_file = create_unnamed_file(work);
+  EXPECT_ERROR(EXDEV, link(later_file, outside_, "later"));
+  ASSERT_OK(finish_scan(start_scan(scanner_, root_, proto::QuotaCommand::REMOVE_PROJECT)));
+  ASSERT_OK(link(later_file, work, "later"));
+  EXPECT_EQ(get_project(later_file), 0);
+}
+
 }  // namespace
 }  // namespace gyrefs::fs

@@ -242,5 +242,31 @@ TEST_F(SnapshotTest, NumberOfSnapshotsIsLimited) {
   EXPECT_EQ(read_path(reader_, ".snapshots/123/file").value(), "123");
 }
 
+TEST_F(SnapshotTest, UnnamedFileIsOnlyInTheSnapshotsAfterItsFirstLink) {
+  const NewInode properties{.mode = S_IFREG | 0600, .is_unnamed = true};
+  const auto create_unnamed_file = [&](FileSystem& fs) { return fs.create(kRootInode, "", properties); };
+  const InodeId discarded = writer_.run(create_unnamed_file)->inode;
+  const FileHandle handle = writer_.get_handle(discarded);
+  writer_.write(discarded, 0, old_data_);
+  const InodeId linked = writer_.run(create_unnamed_file)->inode;
+  writer_.write(linked, 0, old_data_ + old_data_);
+  ASSERT_OK(take_snapshot("before"));
+  ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.link(linked, kRootInode, "linked"); }));
+  const uint64_t version_count = get_count("stored_version_count");
+  ASSERT_OK(writer_.run([=](FileSystem& fs) { return fs.close(handle); }));
+  writer_.write(linked, 0, new_data_);
+  simulator_.run_for(10s);
+  ASSERT_OK(take_snapshot("after"));
+  EXPECT_EQ(get_count("stored_version_count"), version_count);
+  EXPECT_FALSE(writer_.get_process()
+                   .run(writer_.get_instance().get_owner().take_over({discarded}))
+                   ->at(discarded)
+                   .object->exists());
+
+  ASSERT_OK(writer_.truncate_file(linked, 0));
+  EXPECT_EQ(read_path(reader_, ".snapshots/after/linked").value(), new_data_ + old_data_);
+  EXPECT_ERROR(ENOENT, find_path(reader_, ".snapshots/before/linked"));
+}
+
 }  // namespace
 }  // namespace gyrefs::fs
