@@ -1,4 +1,4 @@
-# A grace period continues although the usage was below the soft limit (open)
+# A grace period continues although the usage was below the soft limit
 
 Found in release 0.5.0 by an independent test of the features, model-labelled.
 
@@ -6,12 +6,12 @@ A user removed all files, and exceeded the soft limit again 8 s later. Writes fa
 
 ## Cause
 
-This is from reading the code. Only a poll clears the end of a grace period. An account without outstanding credit is polled every 30 s, and `grant_credit` grants from the old usage meanwhile.
+Only a poll clears the end of a grace period. An account without outstanding credit is polled every 30 s, and `grant_credit` grants from the old usage meanwhile.
 
-## Suggested fix
+## Fix
 
-No fix was tried. While an account has a grace period and no outstanding credit, poll before its next grant.
+While an account is in its grace period, the leader polls before a grant if the last poll is over 1 s old. That costs the first write after a pause one poll.
 
 ## Test
 
-`test_grace_period_restarts_after_the_usage_was_below_the_soft_limit` is an expected failure.
+`QuotaTest.GracePeriodRestartsAfterTheUsageWasWithinTheSoftLimit`

@@ -1,4 +1,4 @@
-# One user at the inode limit makes each snapshot stall all writers (open)
+# One user at the inode limit makes each snapshot stall all writers
 
 Found in release 0.5.0 by an independent test of the features, model-labelled.
 
@@ -6,12 +6,17 @@ A job at its inode limit kept trying to create files, and appended to its log on
 
 ## Cause
 
-This is from reading the code. A write takes quota credit and then a pass of the snapshot gate. A creation takes them in the opposite order. So the gate waits for the creation, the creation for a poll, the poll for the write's credit, and the write for the gate. Only `kSettlementTimeout` ends the cycle.
+A write takes quota credit and then a pass of the snapshot gate. A creation takes them in the opposite order. So the gate waits for the creation, the creation for a poll, the poll for the write's credit, and the write for the gate. Only `kSettlementTimeout` ends the cycle.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Take the pass before the credit everywhere, or let a creation release its pass while it waits for credit.
+A poll stops waiting for the calls that use credit once the member's gate is closed. It still flushes, and reports their credit as held, as it does after its timeout. That removes the only edge of the cycle that no result needs.
+
+One order for all callers was rejected unbuilt. A write that takes its pass first holds it during its payload. A creation gets its credit at the metanode, so releasing its pass takes a refusal, a second request that waits for the credit,
+and a third: two more round trips for each refill of a share.
+
+A `chown` takes inode credit before its pass. If the gate stops it while a creation needs that same last inode, the attempt still times out, and the next one runs.
 
 ## Test
 
-`test_user_at_the_inode_limit_does_not_delay_a_snapshot` is an expected failure.
+`QuotaTest.UserAtTheInodeLimitFailsNoAttemptOfASnapshot`

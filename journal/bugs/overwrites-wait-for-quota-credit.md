@@ -1,4 +1,4 @@
-# Overwrites time out if the remaining quota fits only a few writes (open)
+# Overwrites time out if the remaining quota fits only a few writes
 
 An independent operator test, model-labelled, found it.
 
@@ -19,8 +19,9 @@ With 512 ranks the longest write took 38 s. The machine was busy in all runs.
 the remainder of the limit. A smaller request that does not fit beside the outstanding credit gets `kConflict`, and the node repeats it after a backoff.
 Overwrites do not raise the usage, so that state lasts: each poll admits as many writes as fit the remainder, in no fair order.
 
-## Suggested fix
+## Fix
 
-Let `reserve_for_write` see the conflict, and then ask only for the holes, as after EDQUOT. Keep the conflicting requests in a queue at the leader.
+The request for a write's full length is marked as an upper bound, and the leader refuses it after one poll instead of letting it wait. The node then asks only for the holes, as at the limit itself.
+Writes that do need the last bytes of a limit still compete in no fair order, but each of them raises the usage, so that state ends.
 
-Test: `test_overwrites_succeed_if_the_remaining_quota_fits_one_write`, an expected failure.
+Test: `QuotaTest.OverwritesDoNotTakeTurnsIfTheRemainderFitsOneWrite`

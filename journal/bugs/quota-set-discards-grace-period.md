@@ -1,4 +1,4 @@
-# `quota set --grace` is discarded for an account without limits (open)
+# `quota set --grace` is discarded for an account without limits
 
 Found in release 0.5.0 by an independent test of the features, model-labelled.
 
@@ -6,12 +6,12 @@ Found in release 0.5.0 by an independent test of the features, model-labelled.
 
 ## Cause
 
-This is from reading the code. `Catalog::store_limits` drops an entry unless `has_any_limit`, which ignores the grace period. So the removal of the last limit resets the period too.
+`Catalog::store_limits` drops an entry unless `has_any_limit`, which ignores the grace period. So the removal of the last limit resets the period too.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Keep an entry that has only a grace period, or refuse the command.
+The catalog keeps an account whose grace period is not the default, and `project remove` resets the period with the limits. Such an account takes credit like one with limits, in shares of a limit of 2^60.
 
 ## Test
 
-`test_grace_period_can_be_set_before_the_soft_limit` is an expected failure.
+`QuotaTest.GracePeriodCanBeSetBeforeTheSoftLimit`

@@ -2,6 +2,7 @@
 
 #include "fs/file_system.h"
 #include "fs/leader_command.h"
+#include "fs/quota/grace_period.h"
 #include "fs/quota/project_scanner.h"
 #include "fs/quota/quota_client.h"
 #include "fs/snapshot/snapshot_ids.h"
@@ -158,6 +159,7 @@ Task<Status> QuotaAdmin::remove_project(InodeId directory, uint64_t& visited_cou
       limits->set_hard(0);
       limits->set_soft(0);
     }
+    request.mutable_limits()->set_grace_period(kDefaultGracePeriod.count());
     CO_RETURN_IF_ERROR(co_await send_leader_command<proto::SetQuotaReply>(context_, std::move(request)));
   }
   ProjectScanner scanner(context_, metadata_, owner_, directory, visited_count);

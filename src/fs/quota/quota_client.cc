@@ -4,6 +4,8 @@
 
 #include "fs/client/metanode_client.h"
 #include "fs/metanode/cleaner.h"
+#include "fs/snapshot/snapshot_gate.h"
+#include "runtime/combinators.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -54,7 +56,8 @@ Task<Result<QuotaCredit>> QuotaClient::reserve_for_write(InodeReference inode, s
   // Concurrent appends would all count the same preallocated bytes.
   if (!offset) co_return co_await reserve(std::move(accounts), {.byte_count = byte_count});
   if (std::ranges::none_of(accounts, [&](Account account) { return balances_[account].is_exhausted; })) {
-    Result<QuotaCredit> credit = co_await reserve(accounts, {.byte_count = byte_count});
+    Result<QuotaCredit> credit =
+        co_await reserve(accounts, {.byte_count = byte_count}, 0, /*is_upper_bound=*/true);
     if (!has_error(credit, EDQUOT)) co_return credit;
     for (const Account account : accounts) balances_[account].is_exhausted = !balances_[account].is_unlimited;
   }
@@ -111,7 +114,7 @@ Task<Result<int64_t>> QuotaClient::count_hole_bytes(InodeReference inode, uint64
 
 // Takes the credit of all accounts at once, so that a recall never waits for a call that waits for credit.
 Task<Result<QuotaCredit>> QuotaClient::reserve(std::vector<Account> accounts, Usage usage,
-                                               int64_t overdraft_byte_count) {
+                                               int64_t overdraft_byte_count, bool is_upper_bound) {
   const Usage total = usage + Usage{.byte_count = overdraft_byte_count};
   const auto is_lacking = [&](Account account) { return lacks_credit(account, total); };
   for (const Account account : accounts) {
@@ -119,12 +122,12 @@ Task<Result<QuotaCredit>> QuotaClient::reserve(std::vector<Account> accounts, Us
     if (finished != nullptr && is_lacking(account)) co_await finished->wait();
   }
   while (std::ranges::any_of(accounts, is_lacking))
-    CO_RETURN_IF_ERROR(co_await request_credit(accounts, usage, overdraft_byte_count));
+    CO_RETURN_IF_ERROR(co_await request_credit(accounts, usage, overdraft_byte_count, is_upper_bound));
   co_return take_credit(std::move(accounts), total);
 }
 
 Task<Status> QuotaClient::request_credit(const std::vector<Account>& accounts, Usage usage,
-                                         int64_t overdraft_byte_count) {
+                                         int64_t overdraft_byte_count, bool is_upper_bound) {
   const auto finished = std::make_shared<Event>();
   const absl::Cleanup finish_request = [&] {
     for (const Account account : accounts) {
@@ -135,6 +138,7 @@ Task<Status> QuotaClient::request_credit(const std::vector<Account>& accounts, U
   };
   proto::CreditRequest request;
   request.set_overdraft_byte_count(overdraft_byte_count);
+  request.set_is_upper_bound(is_upper_bound);
   // An account that has enough credit is included, because a recall may take that meanwhile.
   for (const Account account : accounts) {
     proto::CreditRequest::Entry& entry = *request.add_entries();
@@ -222,10 +226,15 @@ Task<Result<proto::PollReply>> QuotaClient::report_credit(const proto::PollCredi
 
 Task<> QuotaClient::settle_credit(std::vector<Account> accounts, bool flushes_unconditionally) {
   const uint64_t end_id = next_reservation_id_;
-  for (const Account account : accounts) {
-    const std::set<uint64_t>& ids = balances_[account].reservation_ids;
-    while (!ids.empty() && *ids.begin() < end_id) co_await reservation_ended_.wait();
-  }
+  const auto wait_for_calls = [&]() -> Task<bool> {
+    for (const Account account : accounts) {
+      const std::set<uint64_t>& ids = balances_[account].reservation_ids;
+      while (!ids.empty() && *ids.begin() < end_id) co_await reservation_ended_.wait();
+    }
+    co_return true;
+  };
+  // Those calls may wait at the gate, and the gate for a creation that waits for this poll.
+  co_await run_until_first(context_.runtime, wait_for_calls(), context_.snapshot_gate.wait_until_closed());
   // The credit moves to `reserved`, so that a concurrent settlement does not release it too.
   UsageTable settled;
   for (const Account account : accounts) {

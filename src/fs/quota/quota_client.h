@@ -66,17 +66,19 @@ class QuotaClient {
   Task<Result<QuotaCredit>> reserve_for_holes(InodeReference inode, std::vector<Account> accounts,
                                               uint64_t offset, int64_t length);
   Task<Result<int64_t>> count_hole_bytes(InodeReference inode, uint64_t offset, int64_t length);
+  // The last two parameters are those of proto::CreditRequest.
   Task<Result<QuotaCredit>> reserve(std::vector<Account> accounts, Usage usage,
-                                    int64_t overdraft_byte_count = 0);
+                                    int64_t overdraft_byte_count = 0, bool is_upper_bound = false);
   // Succeeds without new credit if a poll has overtaken the reply.
-  Task<Status> request_credit(const std::vector<Account>& accounts, Usage usage,
-                              int64_t overdraft_byte_count);
+  Task<Status> request_credit(const std::vector<Account>& accounts, Usage usage, int64_t overdraft_byte_count,
+                              bool is_upper_bound);
   bool lacks_credit(Account account, Usage usage);
   QuotaCredit take_credit(std::vector<Account> accounts, Usage usage);
 
   Task<Result<proto::PollReply>> report_credit(const proto::PollCreditRequest& request, rpc::CallContext&);
   Task<Result<proto::PollReply>> report_usage(const proto::PollUsageRequest&, rpc::CallContext&);
-  // Waits for the calls that use credit of `accounts`, and flushes their writes.
+  // Waits for the calls that use credit of `accounts`, unless the snapshot gate stops them, and flushes their
+  // writes.
   Task<> settle_credit(std::vector<Account> accounts, bool flushes_unconditionally);
 
   NodeContext context_;

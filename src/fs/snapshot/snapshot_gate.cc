@@ -18,6 +18,11 @@ SnapshotGate::SnapshotGate(const NodeContext& context, rpc::RpcServer& server, F
     context.metrics.get_counter(counter);
 }
 
+Task<bool> SnapshotGate::wait_until_closed() {
+  while (closure_ == nullptr || closure_->is_open) co_await closed_.wait();
+  co_return true;
+}
+
 Task<Result<proto::SnapshotRoundReply>> SnapshotGate::handle_round(const proto::SnapshotRoundRequest& request,
                                                                    rpc::CallContext&) {
   co_await context_.membership.wait_for_epoch(request.epoch());
@@ -38,6 +43,7 @@ Task<Status> SnapshotGate::close_gate(Epoch attempt, Duration timeout) {
     open_gate(attempt).IgnoreError();
     closure_ = std::make_shared<Closure>();
     tasks_.spawn(run_closure(closure_, timeout));
+    closed_.notify_all();
   }
   if (attempt < attempt_ || closure_ == nullptr) co_return make_open_gate_error();
   const std::shared_ptr<Closure> closure = closure_;

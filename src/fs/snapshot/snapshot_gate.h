@@ -18,6 +18,8 @@ class SnapshotGate {
   // Waits while the gate is closed. The caller holds no pin, no inode lock and no other pass. It keeps the
   // result until its change is dirty, or committed at the metanode.
   Task<Pass> acquire_pass() { return passes_.acquire(); }
+  // Returns true once the gate grants no passes.
+  Task<bool> wait_until_closed();
 
  private:
   static constexpr uint64_t kPassCount = UINT32_MAX;
@@ -45,6 +47,7 @@ class SnapshotGate {
   // The latest attempt, and its closure unless that has been opened by a request.
   Epoch attempt_ = 0;
   std::shared_ptr<Closure> closure_;
+  Condition closed_;
   rpc::RpcService service_;
   TaskGroup tasks_;
 };

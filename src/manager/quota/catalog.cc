@@ -2,6 +2,7 @@
 
 #include "base/key_encoding.h"
 #include "cluster/damage_reporting.h"
+#include "fs/quota/grace_period.h"
 
 namespace gyrefs::manager {
 namespace {
@@ -141,7 +142,8 @@ Task<> Catalog::store_limits(LimitTable changes, uint64_t request_id) {
   if (request_ids.size() > kMaxRecentRequestCount) request_ids.erase(request_ids.begin());
   for (auto& [account, limits] : changes) {
     contents.limits.erase(account);
-    if (has_any_limit(limits)) contents.limits[account] = std::move(limits);
+    if (has_any_limit(limits) || fs::get_grace_period(limits) != fs::kDefaultGracePeriod)
+      contents.limits[account] = std::move(limits);
   }
   co_await commit(std::move(contents));
 }

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "fs/quota/grace_period.h"
+
 namespace gyrefs::manager {
 namespace {
-
-constexpr Duration kDefaultGracePeriod = 7 * 24h;
 
 // Bytes or inodes.
 struct Resource {
@@ -65,6 +65,7 @@ Result<UsageTable> QuotaLedger::grant_credit(const proto::CreditRequest& request
     }
     grants.add(account, grant + Usage{.byte_count = request.overdraft_byte_count()});
   }
+  if (has_conflict && request.is_upper_bound()) return make_error(EDQUOT, "the credit is in use");
   if (has_conflict) return make_error(ClusterError::kConflict);
   outstanding_credit_.add(grants);
   credit_since_poll_start_.add(grants);
@@ -93,9 +94,9 @@ LimitTable QuotaLedger::update_grace_periods(WallTime now) const {
       const bool is_exceeded =
           usage_.get_usage(account).*resource.count > decode_limit(resource_limits.soft());
       if (is_exceeded == (resource_limits.grace_end_time() != 0)) continue;
-      const int64_t period = limits.has_grace_period() ? limits.grace_period() : kDefaultGracePeriod.count();
       proto::QuotaLimits& changed = changes.try_emplace(account, limits).first->second;
-      (changed.*resource.get_mutable_limits)()->set_grace_end_time(is_exceeded ? now + period : 0);
+      (changed.*resource.get_mutable_limits)()->set_grace_end_time(
+          is_exceeded ? now + fs::get_grace_period(limits).count() : 0);
     }
   }
   return changes;

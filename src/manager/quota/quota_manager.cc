@@ -179,7 +179,15 @@ Task<Result<proto::CreditReply>> QuotaManager::handle_credit_request(const proto
   }
   const bool is_contended =
       std::ranges::any_of(accounts, [&](Account account) { return contended_accounts_.contains(account); });
-  if (accounts.empty() || ((is_ledger_complete_ || !GYREFS_GUARD(quota_first_poll)) && !is_contended)) {
+  // The usage may have been within the soft limit since the last poll, which ends the grace period.
+  const auto has_grace_end_time = [&](Account account) {
+    return (limits_.at(account).bytes().grace_end_time() | limits_.at(account).inodes().grace_end_time()) !=
+           0;
+  };
+  const bool needs_poll =
+      is_contended || (std::ranges::any_of(accounts, has_grace_end_time) &&
+                       context_.runtime.get_time() > last_poll_end_time_ + kSoftLimitPollInterval);
+  if (accounts.empty() || ((is_ledger_complete_ || !GYREFS_GUARD(quota_first_poll)) && !needs_poll)) {
     if (Result<proto::CreditReply> reply = grant_credit(request); reply.ok()) co_return reply;
   }
   contended_accounts_.insert(accounts.begin(), accounts.end());

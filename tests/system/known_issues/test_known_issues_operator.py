@@ -37,24 +37,6 @@ def overwrite_until(path, offset, size, end_time):
     return None
 
 
-@mark_known_issue("each overwrite waits for credit of its full length", strict=False)
-def test_overwrites_succeed_if_the_remaining_quota_fits_one_write(make_cluster):
-    node_count, rank_count, write_size = 8, 512, 32 * KIB
-    cluster = make_cluster(nodes=node_count, block_servers=3, managers=1, operation_timeout="8s")
-    project = cluster.mounts[0] / "project"
-    project.mkdir()
-    run_gyrefs("project", "create", project)
-    (project / "checkpoint").write_bytes(bytes(rank_count * write_size))
-    hard_limit = rank_count * write_size + write_size * 3 // 2
-    run_gyrefs("quota", "set", project, "--project", f"--bytes={hard_limit}")
-    paths = cluster.get_paths("project/checkpoint")
-    end_time = time.monotonic() + 15
-    error_names = run_concurrently([
-        functools.partial(overwrite_until, paths[rank % node_count], rank * write_size, write_size, end_time)
-        for rank in range(rank_count)])
-    assert set(error_names) == {None}
-
-
 @mark_known_issue("the repair excludes all nodes before it refuses the mounted ones", strict=True)
 def test_lapsed_node_resumes_beside_a_refused_repair(make_cluster):
     cluster = make_cluster(nodes=3, block_servers=3, managers=1, expulsion_timeout="20s")

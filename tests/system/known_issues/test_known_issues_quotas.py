@@ -29,27 +29,6 @@ def get_grace_end_time(project):
     return account["bytes"]["grace_end_time"]
 
 
-@mark_known_issue("the catalog drops an account without limits", strict=True)
-def test_grace_period_can_be_set_before_the_soft_limit(cluster):
-    project = create_project(cluster, "--grace=1h")
-    run_gyrefs("quota", "set", project, "--project", "--soft-bytes=10")
-    (project / "file").write_bytes(bytes(100))
-    assert get_grace_end_time(project) - time.time() < 2 * 3600
-
-
-@mark_known_issue("the leader polls an idle account only every 30 s")
-def test_grace_period_restarts_after_the_usage_was_below_the_soft_limit(cluster):
-    project = create_project(cluster, "--soft-bytes=1MiB", "--bytes=100MiB", "--grace=1h")
-    (project / "old").write_bytes(bytes(2 * MIB))
-    first_end_time = get_grace_end_time(project)
-    # The node returns its unused credit.
-    time.sleep(3)
-    (project / "old").unlink()
-    time.sleep(8)
-    (project / "new").write_bytes(bytes(2 * MIB))
-    assert get_grace_end_time(project) > first_end_time
-
-
 @mark_known_issue("the thread's next lookup keeps the file open for 2 s")
 def test_file_that_is_removed_after_estale_frees_its_quota(cluster):
     mount = cluster.mounts[0]

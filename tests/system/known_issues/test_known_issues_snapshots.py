@@ -65,40 +65,6 @@ def test_waiting_snapshot_creation_does_not_block_the_listing_of_its_directory(m
     assert max(durations) < 2
 
 
-@mark_known_issue("writes and creations take credit and passes in opposite orders")
-def test_user_at_the_inode_limit_does_not_delay_a_snapshot(make_cluster):
-    cluster = make_cluster(nodes=4, **SERVERS)
-    mount = cluster.mounts[0]
-    (mount / "job").mkdir()
-    (mount / "job/log").touch()
-    for name in "job", "job/log":
-        os.chown(mount / name, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
-    run_gyrefs("quota", "set", mount, f"--user={UNPRIVILEGED_ID}", "--inodes=2")
-    indexes = itertools.count()
-
-    def append_lines(job):
-        with open_descriptor(job / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
-            for _ in range(100):
-                os.write(descriptor, b"progress\n")
-
-    def create_file(job):
-        with open_descriptor(job, os.O_PATH) as directory, drop_privileges():
-            is_successful(functools.partial(os.mknod, dir_fd=directory), f"output-{next(indexes)}")
-
-    def create_snapshots():
-        durations = []
-        for index in range(2):
-            time.sleep(1)
-            command = make_command("snapshot", "create", mount, f"backup-{index}")
-            durations.append(measure_duration(subprocess.run, command))
-        return durations
-
-    calls = [functools.partial(function, job) for job in cluster.get_paths("job")[1:]
-             for function in (append_lines, create_file)]
-    [durations] = run_concurrently([create_snapshots], background=calls)
-    assert max(durations) < 4
-
-
 @mark_known_issue("fsck visits only live directory entries", strict=True)
 def test_fsck_names_a_damaged_file_that_only_a_snapshot_contains(make_cluster):
     cluster = make_cluster(nodes=1, disk_size="64MiB", **SERVERS, **DIRECT_SHARD_WRITES)

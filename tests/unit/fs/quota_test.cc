@@ -3,6 +3,7 @@
 #include "file_system_fixture.h"
 #include "manager/quota/quota_ledger.h"
 #include "simulation/quota_commands.h"
+#include "simulation/snapshot_commands.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -27,6 +28,14 @@ class QuotaTest : public FileSystemFixture {
 
   void set_limits(Account account, Usage limits) {
     ASSERT_OK(observer_.run([=](FileSystem& fs) { return set_hard_limits(fs, account, limits); }));
+  }
+
+  void set_soft_limit(std::optional<uint64_t> byte_count, std::optional<Duration> grace_period) {
+    proto::SetQuotaRequest request;
+    serialize_usage(kQuotaUser, {}, *request.mutable_account());
+    if (byte_count) request.mutable_limits()->mutable_bytes()->set_soft(*byte_count);
+    if (grace_period) request.mutable_limits()->set_grace_period(grace_period->count());
+    ASSERT_OK(observer_.run([=](FileSystem& fs) { return fs.get_quota_admin().set_quota(request); }));
   }
 
   Usage get_usage(Account account = kQuotaUser) {
@@ -217,11 +226,7 @@ TEST_F(QuotaTest, ChownMovesTheChargeAndTheCreditOfOpenFiles) {
 }
 
 TEST_F(QuotaTest, SoftLimitIsEnforcedAfterTheGracePeriodAlsoByANewLeader) {
-  proto::SetQuotaRequest request;
-  serialize_usage(kQuotaUser, {}, *request.mutable_account());
-  request.mutable_limits()->mutable_bytes()->set_soft(50'000);
-  request.mutable_limits()->set_grace_period(Duration(100s).count());
-  ASSERT_OK(observer_.run([=](FileSystem& fs) { return fs.get_quota_admin().set_quota(request); }));
+  set_soft_limit(50'000, 100s);
   ASSERT_OK(write(writer_, 0, 60'000));
   simulator_.run_for(50s);
   get_leader().crash();
@@ -231,6 +236,61 @@ TEST_F(QuotaTest, SoftLimitIsEnforcedAfterTheGracePeriodAlsoByANewLeader) {
   EXPECT_ERROR(EDQUOT, write(writer_, 70'000, 1));
   ASSERT_OK(writer_.truncate_file(inode_, 0));
   EXPECT_OK(write(writer_, 0, 60'000));
+}
+
+TEST_F(QuotaTest, GracePeriodCanBeSetBeforeTheSoftLimit) {
+  set_soft_limit(std::nullopt, 10s);
+  set_soft_limit(50'000, std::nullopt);
+  ASSERT_OK(write(writer_, 0, 60'000));
+  simulator_.run_for(15s);
+  EXPECT_ERROR(EDQUOT, write(writer_, 60'000, 1));
+}
+
+TEST_F(QuotaTest, GracePeriodRestartsAfterTheUsageWasWithinTheSoftLimit) {
+  set_soft_limit(50'000, 20s);
+  ASSERT_OK(write(writer_, 0, 60'000));
+  simulator_.run_for(5s);
+  ASSERT_OK(writer_.truncate_file(inode_, 0));
+  simulator_.run_for(10s);
+  ASSERT_OK(write(writer_, 0, 60'000));
+  simulator_.run_for(15s);
+  EXPECT_OK(write(writer_, 60'000, 1));
+  simulator_.run_for(10s);
+  EXPECT_ERROR(EDQUOT, write(writer_, 70'000, 1));
+}
+
+TEST_F(QuotaTest, OverwritesDoNotTakeTurnsIfTheRemainderFitsOneWrite) {
+  constexpr int64_t kWriteCount = 100;
+  constexpr int64_t kWriteSize = 8192;
+  ASSERT_OK(write(writer_, 0, kWriteCount * kWriteSize));
+  set_limits(kQuotaUser, {.byte_count = kWriteCount * kWriteSize + kWriteSize * 3 / 2});
+  std::vector<std::shared_ptr<std::optional<Status>>> results;
+  for (int64_t index = 0; index < kWriteCount; ++index)
+    results.push_back(start_write(nodes_[index % 2], index * kWriteSize, kWriteSize));
+  wait_until(
+      [&] { return std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }); });
+  for (const auto& result : results) EXPECT_OK(result->value());
+  EXPECT_LT(simulator_.get_counter_total("quota_poll_count"), 10);
+}
+
+TEST_F(QuotaTest, UserAtTheInodeLimitFailsNoAttemptOfASnapshot) {
+  set_limits(kQuotaUser, {.byte_count = int64_t{1} << 30, .inode_count = 1});
+  const FileHandle file = writer_.get_handle(inode_, OpenMode::kUnreadable);
+  bool is_finished = false;
+  const auto appends = writer_.start([&](FileSystem& fs) -> Task<Status> {
+    while (!is_finished) CO_RETURN_IF_ERROR((co_await fs.append(file, Buffer::copy_from("line"))).status());
+    co_return Status();
+  });
+  for (int index = 0; index < 5; ++index) {
+    const auto creation = observer_.start(
+        [=](FileSystem& fs) { return create_snapshot(fs, kRootInode, std::to_string(index), 0); });
+    while (!creation->has_value()) EXPECT_ERROR(EDQUOT, create_as_user(metanode_, "other"));
+    EXPECT_OK(creation->value());
+  }
+  is_finished = true;
+  wait_until([&] { return appends->has_value(); });
+  EXPECT_OK(appends->value());
+  EXPECT_EQ(simulator_.get_counter_total("failed_snapshot_attempt_count"), 0);
 }
 
 TEST_F(QuotaTest, RepairCorrectsTheUsageAfterTheLossOfTheCatalog) {
