@@ -1,4 +1,4 @@
-# `gyrefs top` splits a job of Slurm 26.05 by task (open)
+# `gyrefs top` splits a job of Slurm 26.05 by task
 
 Found in release 0.5.0 by an independent field test, model-labelled.
 
@@ -6,12 +6,12 @@ Found in release 0.5.0 by an independent field test, model-labelled.
 
 ## Cause
 
-This is from reading the code. From 26.05 on, Slurm names the cgroup of a job by its SLUID, unless `cgroup.conf` has `CgroupJobIdPaths=yes`. `find_slurm_job_id` accepts only `job_` and a number.
+From 26.05 on, Slurm names the cgroup of a job by its SLUID, unless `cgroup.conf` has `CgroupJobIdPaths=yes`. `find_slurm_job_id` accepts only `job_` and a number.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Below a component that ends with `slurmstepd.scope`, take the component before `step_*`, and show `slurm:SLUID`.
+Below a component that ends with `slurmstepd.scope`, the one before `step_*` names the job, as `slurm:SLUID`. Slurm itself was still not run.
 
 ## Test
 
-`test_tasks_of_a_slurm_job_with_a_sluid_share_one_row` is an expected failure.
+`CallerJobTest.FindsTheSlurmJobInEitherCgroupVersion`

@@ -13,13 +13,18 @@ constexpr size_t kMaxJobLength = 256;
 constexpr Duration kCgroupReadTimeout = 10s;
 
 // Slurm uses /slurm/uid_N/job_ID/... in version 1, and /system.slice/slurmstepd.scope/job_ID/... in
-// version 2.
-std::optional<uint64_t> find_slurm_job_id(absl::string_view path) {
+// version 2. From 26.05 on, the component before step_* is the SLUID of the job instead.
+std::optional<std::string> find_slurm_job_id(absl::string_view path) {
   bool is_below_slurm = false;
-  for (absl::string_view component : absl::StrSplit(path, '/')) {
+  const std::vector<absl::string_view> components = absl::StrSplit(path, '/');
+  for (size_t index = 0; index < components.size(); ++index) {
+    absl::string_view component = components[index];
     uint64_t id = 0;
     if (is_below_slurm && absl::ConsumePrefix(&component, "job_") && absl::SimpleAtoi(component, &id))
-      return id;
+      return std::to_string(id);
+    if (index >= 2 && absl::EndsWith(components[index - 2], "slurmstepd.scope") &&
+        absl::StartsWith(component, "step_"))
+      return std::string(components[index - 1]);
     is_below_slurm |= absl::StrContains(component, "slurm");
   }
   return std::nullopt;
@@ -34,8 +39,7 @@ std::string parse_job(std::string_view cgroup_text) {
     // The hierarchy id, the controllers and the path.
     const std::vector<absl::string_view> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
     if (fields.size() != 3 || fields[2].size() <= 1) continue;
-    if (const std::optional<uint64_t> id = find_slurm_job_id(fields[2]))
-      return "slurm:" + std::to_string(*id);
+    if (const std::optional<std::string> id = find_slurm_job_id(fields[2])) return "slurm:" + *id;
     const int priority = fields[1].empty() ? 3 : fields[1] == "name=systemd" ? 2 : 1;
     if (priority <= job_priority) continue;
     job_priority = priority;

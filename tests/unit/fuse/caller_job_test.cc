@@ -7,6 +7,9 @@ namespace {
 
 TEST(CallerJobTest, FindsTheSlurmJobInEitherCgroupVersion) {
   EXPECT_EQ(parse_job("0::/system.slice/slurmstepd.scope/job_81234/step_0/user/task_3\n"), "slurm:81234");
+  EXPECT_EQ(parse_job("0::/system.slice/n7_slurmstepd.scope/s7Q2M4XW9B3T00/step_0/user/task_3\n"),
+            "slurm:s7Q2M4XW9B3T00");
+  EXPECT_EQ(parse_job("0::/slurmstepd.scope/system\n"), "/slurmstepd.scope/system");
   EXPECT_EQ(parse_job("9:name=systemd:/system.slice/slurmd.service\n"
                       "4:freezer:/slurm_node7/uid_1000/job_17/step_batch\n0::/system.slice/slurmd.service\n"),
             "slurm:17");
