@@ -1,4 +1,4 @@
-# A waiting `snapshot create` blocks its directory (open)
+# A waiting `snapshot create` blocks its directory
 
 Found in release 0.5.0 by an independent field test, model-labelled.
 
@@ -6,12 +6,15 @@ While the command waited 4 s for a silent node, listings, creations and first lo
 
 ## Cause
 
-This is from reading the code. The command is one `setxattr` call, for which Linux holds the directory's inode lock. `execute_snapshot_command` replies only after the last attempt.
+The command is one `setxattr` call, for which Linux holds the directory's inode lock. `execute_snapshot_command` replies only after the last attempt.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Let `setxattr` only start the command, and wait with `getxattr`, as `project create` does.
+`setxattr` only starts the command, under an id that the caller chooses, and a `getxattr` with that id waits for its result (`CommandTable`). The command keeps the deadline of the `setxattr`.
+If the query fails, the program says that the outcome is unknown. A command goes on if its program is killed.
+
+An `ioctl` would take no lock and need no table, but it needs an open directory, and `snapshot delete` must depend on no other call.
 
 ## Test
 
-`test_waiting_snapshot_creation_does_not_block_the_listing_of_its_directory` is an expected failure.
+`test_waiting_command_does_not_block_its_directory`

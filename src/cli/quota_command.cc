@@ -1,7 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <grp.h>
 #include <pwd.h>
-#include <sys/xattr.h>
 
 #include <cstring>
 
@@ -33,10 +32,10 @@ struct SetQuotaOptions {
 };
 
 Status send_quota_command(const std::string& path, const proto::QuotaCommand& command) {
-  const std::string value = command.SerializeAsString();
-  if (setxattr(path.c_str(), std::string(kQuotaAttribute).c_str(), value.data(), value.size(), 0) == 0)
-    return {};
-  switch (const int error = errno) {
+  ASSIGN_OR_RETURN(const int error, execute_mount_command(path, kQuotaAttribute, command));
+  switch (error) {
+    case 0:
+      return {};
     case EOPNOTSUPP:
       return make_error(error, path + " is not a GyreFS mount");
     case EPERM:

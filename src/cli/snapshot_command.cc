@@ -2,7 +2,6 @@
 #include <fcntl.h>
 #include <spdlog/fmt/chrono.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 
 #include <cstring>
 #include <thread>
@@ -26,10 +25,8 @@ struct SnapshotOptions {
 };
 
 Status send_snapshot_command(const std::string& path, const proto::SnapshotCommand& command) {
-  const std::string value = command.SerializeAsString();
-  if (setxattr(path.c_str(), std::string(kSnapshotAttribute).c_str(), value.data(), value.size(), 0) == 0)
-    return {};
-  const int error = errno;
+  ASSIGN_OR_RETURN(const int error, execute_mount_command(path, kSnapshotAttribute, command));
+  if (error == 0) return {};
   const std::map<int, std::string> messages{
       {EOPNOTSUPP, path + " is not a GyreFS mount"},
       {EPERM, "only root can create and delete snapshots, and only while " + path + " is mounted"},

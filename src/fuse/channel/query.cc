@@ -70,6 +70,17 @@ Result<std::string> query_mount(const std::string& path, std::string_view attrib
   return make_error(error, "cannot query " + path + ": " + std::strerror(error));
 }
 
+Result<int> execute_mount_command(const std::string& path, std::string_view attribute, uint64_t id,
+                                  const std::string& command) {
+  if (setxattr(path.c_str(), std::string(attribute).c_str(), command.data(), command.size(), 0) != 0)
+    return errno;
+  const Result<std::string> answer = query_mount(path, fmt::format("{}{}{}", attribute, kResultInfix, id));
+  if (!answer.ok())
+    return make_error(EIO,
+                      "the outcome of the command is unknown: " + std::string(answer.status().message()));
+  return std::stoi(*answer);
+}
+
 std::string format_inspection(InodeId inode, const fs::FileInspection& inspection) {
   const cluster::ClusterView& view = inspection.view;
   const cluster::TokenShard& shard =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <random>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,22 @@ std::string format_statistics(const Metrics& metrics);
 // Returns the answer to the query `attribute` from the daemon that serves `path`. Blocks, and must not be
 // called by that daemon. A failure has the errno value of getxattr(2).
 Result<std::string> query_mount(const std::string& path, std::string_view attribute);
+
+// The name of a command's attribute, this infix and the command's decimal id form a query that waits for the
+// command. The answer is its errno value in decimal, or 0.
+constexpr std::string_view kResultInfix = ".result.";
+
+// Writes the serialized `command`, which has the id `id`, to `attribute` of `path`, and waits for its end.
+// Returns its errno value, or 0. Fails if the outcome is unknown.
+Result<int> execute_mount_command(const std::string& path, std::string_view attribute, uint64_t id,
+                                  const std::string& command);
+// The same for a message, to which it gives a random id.
+template <typename Command>
+Result<int> execute_mount_command(const std::string& path, std::string_view attribute, Command command) {
+  std::random_device device;
+  command.set_id(std::uniform_int_distribution<uint64_t>(1)(device));
+  return execute_mount_command(path, attribute, command.id(), command.SerializeAsString());
+}
 
 // Has the value of an element of kWriteModeNames. The owner of a directory can set it.
 constexpr std::string_view kWriteModeAttribute = "system.gyrefs.write_mode";

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fs/quota/quota_admin.h"
+#include "fuse/channel/query.h"
 #include "fuse/channel/quota_query.h"
 
 namespace gyrefs::fuse {
@@ -115,6 +116,8 @@ Task<Result<std::string>> answer_quota_query(const HandlerContext& context, cons
   if (name == kQuotaAttribute) co_return co_await report_caller_accounts(context, request);
   CO_RETURN_IF_ERROR(co_await verify_administrator(context, request));
   if (name == kQuotaScanAttribute) co_return co_await report_scan(context, request);
+  if (const std::string suffix = name.substr(kQuotaAttribute.size()); suffix.starts_with(kResultInfix))
+    co_return co_await context.commands.wait_for_result(suffix);
   if (!name.starts_with(kQuotaListAttribute)) co_return make_error(ENODATA);
   CO_ASSIGN_OR_RETURN(const auto position, parse_listing_position(name.substr(kQuotaListAttribute.size())));
   const auto list_accounts = [position](fs::FileSystem& file_system) {
@@ -139,7 +142,7 @@ Task<Status> execute_quota_command(const HandlerContext& context, const Request&
     if (command.has_start_scan()) co_return admin.start_scan(inode, command.start_scan());
     co_return co_await admin.set_quota(command.set_quota());
   };
-  co_return co_await context.run(request, execute);
+  co_return context.commands.start_command(command.id(), context.node.run(execute, request.deadline));
 }
 
 Task<Result<fs::FileSystemUsage>> fetch_visible_space(const HandlerContext& context, const Request& request) {

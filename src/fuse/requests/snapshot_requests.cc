@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "fs/snapshot/snapshot_admin.h"
+#include "fuse/channel/query.h"
 #include "fuse/channel/snapshot_query.h"
 #include "fuse/requests/quota_requests.h"
 
@@ -21,6 +22,10 @@ constexpr size_t kMaxListedSnapshotCount = 64;
 Task<Result<std::string>> answer_snapshot_query(const HandlerContext& context, const Request& request,
                                                 std::string name) {
   const std::string suffix = name.substr(kSnapshotAttribute.size());
+  if (suffix.starts_with(kResultInfix)) {
+    CO_RETURN_IF_ERROR(co_await verify_administrator(context, request));
+    co_return co_await context.commands.wait_for_result(suffix);
+  }
   cluster::SnapshotId previous_id = 0;
   if (!suffix.empty() && !(suffix.starts_with('.') && absl::SimpleAtoi(suffix.substr(1), &previous_id)))
     co_return make_error(ENODATA);
@@ -59,11 +64,12 @@ Task<Status> execute_snapshot_command(const HandlerContext& context, const Reque
     command.mutable_creation()->set_directory(request.inode);
     command.mutable_creation()->set_request_id(context.runtime.get_random_number());
   }
-  co_return co_await context.run(request, [command](fs::FileSystem& file_system) {
+  const auto execute = [command](fs::FileSystem& file_system) {
     fs::SnapshotAdmin& admin = file_system.get_snapshot_admin();
     return command.has_creation() ? admin.create_snapshot(command.creation())
                                   : admin.delete_snapshot(command.deletion());
-  });
+  };
+  co_return context.commands.start_command(command.id(), context.node.run(execute, request.deadline));
 }
 
 }  // namespace gyrefs::fuse

@@ -50,21 +50,6 @@ def test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory(mak
     assert after.st_mtime_ns > before.st_mtime_ns and after.st_ctime_ns > before.st_ctime_ns
 
 
-@mark_known_issue("the command is one setxattr call, which holds the kernel's lock of the directory")
-def test_waiting_snapshot_creation_does_not_block_the_listing_of_its_directory(make_cluster):
-    cluster = make_cluster(nodes=2, lease_duration="12s", **SERVERS)
-    project = cluster.mounts[0] / "project"
-    project.mkdir()
-    run_gyrefs("project", "create", project)
-    with (pause_process(cluster, "node-1"),
-          subprocess.Popen(make_command("snapshot", "create", project, "backup")) as creation):
-        durations = []
-        while creation.poll() is None:
-            durations.append(measure_duration(os.listdir, project))
-            time.sleep(0.1)
-    assert max(durations) < 2
-
-
 @mark_known_issue("fsck visits only live directory entries", strict=True)
 def test_fsck_names_a_damaged_file_that_only_a_snapshot_contains(make_cluster):
     cluster = make_cluster(nodes=1, disk_size="64MiB", **SERVERS, **DIRECT_SHARD_WRITES)
