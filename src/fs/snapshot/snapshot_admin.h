@@ -24,6 +24,7 @@ class SnapshotAdmin {
   std::vector<cluster::Snapshot> list_snapshots() const {
     return context_.membership.get_view().snapshots.entries;
   }
+  Epoch get_epoch() const { return context_.membership.get_view().snapshots.epoch; }
 
  private:
   Task<Status> check_creation(const proto::CreateSnapshotRequest& request);

@@ -223,3 +223,18 @@ def test_data_of_earlier_formats_is_preserved(make_cluster, version):
     assert read_tree(cluster.mounts[1] / ".snapshots/upgrade") == expected_tree
     run_gyrefs("snapshot", "delete", mount, "upgrade")
     assert "1 inodes, 0 regions, 0 bytes of data: clean" in cluster.fsck().stdout
+
+
+def test_snapshot_contains_a_copy_whole_or_not_at_all(make_cluster):
+    mount, remote_mount = make_cluster(nodes=2, block_servers=3, managers=1).mounts
+    size = 96 * MIB
+    (mount / "source").write_bytes(bytes(size))
+
+    def create_snapshot_during_copy():
+        wait_until(lambda: (remote_mount / "target").stat().st_size > 0)
+        run_gyrefs("snapshot", "create", remote_mount, "backup")
+
+    with open_descriptor(mount / "source") as source, open_descriptor(mount / "target") as target:
+        copied_size, _ = run_concurrently([lambda: os.copy_file_range(source, target, size),
+                                           create_snapshot_during_copy])
+    assert (mount / ".snapshots/backup/target").stat().st_size in (0, copied_size)

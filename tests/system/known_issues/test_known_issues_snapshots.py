@@ -23,22 +23,6 @@ def measure_duration(function, *arguments):
     return time.monotonic() - start_time
 
 
-@mark_known_issue("a copy is one write for each 8 MiB")
-def test_snapshot_contains_a_copy_whole_or_not_at_all(make_cluster):
-    mount, remote_mount = make_cluster(nodes=2, **SERVERS).mounts
-    size = 96 * MIB
-    (mount / "source").write_bytes(bytes(size))
-
-    def create_snapshot_during_copy():
-        wait_until(lambda: (remote_mount / "target").stat().st_size > 0)
-        run_gyrefs("snapshot", "create", remote_mount, "backup")
-
-    with open_descriptor(mount / "source") as source, open_descriptor(mount / "target") as target:
-        copied_size, _ = run_concurrently([lambda: os.copy_file_range(source, target, size),
-                                           create_snapshot_during_copy])
-    assert (mount / ".snapshots/backup/target").stat().st_size in (0, copied_size)
-
-
 @mark_known_issue("the times are those of the creation of the newest snapshot", strict=True)
 def test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory(make_cluster):
     mount = make_cluster(nodes=1, **SERVERS).mounts[0]
