@@ -7,6 +7,7 @@
 #include "cluster/disk_changes.h"
 #include "fsck/inode_checker.h"
 #include "fsck/namespace_checker.h"
+#include "fsck/snapshot_paths.h"
 #include "fsck/usage_checker.h"
 #include "proto/manager.pb.h"
 #include "space/rebuild_stall_reporter.h"
@@ -22,16 +23,20 @@ namespace {
 constexpr size_t kConcurrentObjectCount = 64;
 constexpr size_t kConcurrentRegionCount = 16;
 
-void list_damaged_files(const cluster::DamageReport& damage, Findings& findings) {
+void list_damaged_files(const cluster::ClusterView& view, Findings& findings) {
+  const cluster::DamageReport& damage = view.damage;
   using Kind = DamagedFile::Kind;
   std::vector<DamagedFile>& files = findings.report.damaged_files;
+  const std::map<InodeId, std::string> snapshot_paths = find_damaged_snapshot_paths(findings, view.snapshots);
+  for (const auto& [id, path] : snapshot_paths) files.push_back({path, Kind::kLostInSnapshot});
   for (const auto& [id, inode] : findings.inodes) {
     if (inode.record.is_damaged()) {
       files.push_back({findings.get_path(id), Kind::kLostContents});
     } else if (!inode.lost_ranges.is_empty() && !fs::is_retained(inode.record)) {
       files.push_back({findings.get_path(id), Kind::kLostRanges, inode.lost_ranges.get_ranges()});
     }
-    if (inode.has_lost_versions) files.push_back({findings.get_path(id), Kind::kLostInSnapshot});
+    if (inode.lost_version_birth && !snapshot_paths.contains(id))
+      files.push_back({findings.get_path(id), Kind::kLostInSnapshot});
     if (!damage.are_all_inodes_suspect && damage.is_suspect(id, inode.record.content_epoch()))
       files.push_back({findings.get_path(id), Kind::kSuspect});
   }
@@ -72,7 +77,7 @@ class Checker {
       co_return make_error(ClusterError::kConflict);
     }
     if (!view_.damage.is_empty()) add_problems(view_.damage.list_problems());
-    list_damaged_files(view_.damage, findings_);
+    list_damaged_files(view_, findings_);
     for (const auto& [id, inode] : findings_.inodes) {
       findings_.report.inode_count += fs::is_retained(inode.record) ? 0 : 1;
       findings_.report.data_bytes += inode.record.allocated_bytes();

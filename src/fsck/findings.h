@@ -21,8 +21,10 @@ struct CheckedInode {
   std::set<RegionId> regions;
   // The file ranges that cannot be read.
   RangeSet lost_ranges;
-  // A snapshot cannot read all of it.
-  bool has_lost_versions = false;
+  // Set if a snapshot cannot read all of it: the birth of one entry that is lost.
+  std::optional<Epoch> lost_version_birth;
+  // The replaced entries of a directory, by their names.
+  std::vector<fs::Version> entry_versions;
   // The first directory entry that leads to it, if it is reachable.
   InodeId directory = 0;
   std::string name;

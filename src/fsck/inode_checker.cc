@@ -125,19 +125,19 @@ void InodeChecker::add_versions(InodeId id, CheckedInode& inode, const storage::
   }
   const proto::Inode& record = inode.record;
   const auto project_coverage = fs::SnapshotCoverage::select_for_project(snapshots_, record.project());
-  inode.has_lost_versions =
-      !project_coverage.ids.empty() && project_coverage.ids.front() <= record.snapshot_loss_epoch();
+  if (!project_coverage.ids.empty() && project_coverage.ids.front() <= record.snapshot_loss_epoch())
+    inode.lost_version_birth = 0;
   const auto coverage = fs::SnapshotCoverage::select_for_inode(snapshots_, record);
   for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping)) {
-    inode.has_lost_versions |=
-        mapping.region() == space::kLostRegion && coverage.covers_live_entry(mapping.birth());
+    if (mapping.region() == space::kLostRegion && coverage.covers_live_entry(mapping.birth()))
+      inode.lost_version_birth = mapping.birth();
     if (fs::is_retained(record) && !coverage.covers_live_entry(mapping.birth()) &&
         findings_.unfinished_inodes.insert(id).second)
       findings_.add_problem(id, "it is deleted, and has extents that no snapshot contains");
   }
   for (const fs::Version& version : list_versions(object)) {
     if (const auto mapping = find_version_extent(version)) {
-      inode.has_lost_versions |= mapping->region() == space::kLostRegion;
+      if (mapping->region() == space::kLostRegion) inode.lost_version_birth = version.birth;
       if (mapping->region() != space::kLostRegion) add_extent(id, inode, *mapping);
     }
     if (!coverage.covers_version(version.birth, version.death)) {
@@ -145,6 +145,8 @@ void InodeChecker::add_versions(InodeId id, CheckedInode& inode, const storage::
         findings_.add_problem(id, "it has versions that no snapshot contains");
     } else if (version.is_header()) {
       header_versions_.push_back(fs::make_registration(id, record.project(), version));
+    } else if (version.key.starts_with(fs::make_key(fs::KeyPrefix::kName))) {
+      inode.entry_versions.push_back(version);
     }
   }
 }
@@ -194,7 +196,7 @@ void InodeChecker::find_damaged_extents(InodeId id, const storage::ObjectInspect
     DamagedExtents damage;
     if (const auto mapping = find_version_extent(version))
       add_damaged_ranges(*mapping, unreadable_bytes, unprotected_bytes, damage);
-    findings_.inodes.at(id).has_lost_versions |= !damage.unreadable_ranges.is_empty();
+    if (!damage.unreadable_ranges.is_empty()) findings_.inodes.at(id).lost_version_birth = version.birth;
     if (!damage.unreadable_ranges.is_empty() || !damage.unprotected_ranges.is_empty())
       findings_.damaged_versions.push_back({id, std::move(version), std::move(damage)});
   }
@@ -205,8 +207,9 @@ void InodeChecker::find_damaged_extents(InodeId id, const storage::ObjectInspect
   const auto coverage = fs::SnapshotCoverage::select_for_inode(snapshots_, inode.record);
   for (const proto::FileMapping& mapping : list_extent_mappings(object, fs::KeyPrefix::kMapping)) {
     add_damaged_ranges(mapping, unreadable_bytes, unprotected_bytes, damage);
-    inode.has_lost_versions |= coverage.covers_live_entry(mapping.birth()) &&
-                               damage.unreadable_ranges.overlaps(fs::Mapping::parse(mapping).range);
+    if (coverage.covers_live_entry(mapping.birth()) &&
+        damage.unreadable_ranges.overlaps(fs::Mapping::parse(mapping).range))
+      inode.lost_version_birth = mapping.birth();
   }
   for (const Range& range : damage.unreadable_ranges.get_ranges()) {
     inode.lost_ranges.insert(range);

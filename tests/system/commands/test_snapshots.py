@@ -11,7 +11,9 @@ import struct
 import subprocess
 
 import pytest
+from damage_support import DATA_OFFSET
 from disk_format_support import IMAGE_SHA256_BY_VERSION, extract_image
+from file_layout import DIRECT_SHARD_WRITES
 from harness import MIB, get_error_message, open_descriptor, run_concurrently, run_gyrefs, wait_until
 from metrics_support import METRICS_PORT, get_endpoints, send_request
 from users import User, impersonate
@@ -238,3 +240,19 @@ def test_snapshot_contains_a_copy_whole_or_not_at_all(make_cluster):
         copied_size, _ = run_concurrently([lambda: os.copy_file_range(source, target, size),
                                            create_snapshot_during_copy])
     assert (mount / ".snapshots/backup/target").stat().st_size in (0, copied_size)
+
+
+def test_fsck_names_a_damaged_file_that_only_a_snapshot_contains(make_cluster):
+    cluster = make_cluster(nodes=1, disk_size="64MiB", block_servers=3, managers=1, **DIRECT_SHARD_WRITES)
+    cluster.expects_clean_fsck = False
+    mount = cluster.mounts[0]
+    (mount / "thesis.tex").write_bytes(os.urandom(MIB))
+    run_gyrefs("snapshot", "create", mount, "backup")
+    (mount / "thesis.tex").unlink()
+    cluster.down()
+    for name in "block-server-0", "block-server-1":
+        with cluster.get_disk_path(name).open("r+b") as disk:
+            disk.seek(DATA_OFFSET)
+            disk.write(bytes(64 * MIB - DATA_OFFSET))
+    output = cluster.run_command("fsck", "--repair", check=False).stdout
+    assert "/.snapshots/backup/thesis.tex: data in a snapshot is lost" in output

@@ -32,19 +32,3 @@ def test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory(mak
     run_gyrefs("snapshot", "delete", mount, "newer")
     after = (mount / ".snapshots").stat()
     assert after.st_mtime_ns > before.st_mtime_ns and after.st_ctime_ns > before.st_ctime_ns
-
-
-@mark_known_issue("fsck visits only live directory entries", strict=True)
-def test_fsck_names_a_damaged_file_that_only_a_snapshot_contains(make_cluster):
-    cluster = make_cluster(nodes=1, disk_size="64MiB", **SERVERS, **DIRECT_SHARD_WRITES)
-    cluster.expects_clean_fsck = False
-    mount = cluster.mounts[0]
-    (mount / "thesis.tex").write_bytes(os.urandom(MIB))
-    run_gyrefs("snapshot", "create", mount, "backup")
-    (mount / "thesis.tex").unlink()
-    cluster.down()
-    for name in "block-server-0", "block-server-1":
-        with cluster.get_disk_path(name).open("r+b") as disk:
-            disk.seek(DATA_OFFSET)
-            disk.write(bytes(64 * MIB - DATA_OFFSET))
-    assert "thesis.tex" in cluster.run_command("fsck", "--repair", check=False).stdout

@@ -62,6 +62,17 @@ TEST_F(SnapshotDamageTest, LostInodeGivesEioInTheSnapshot) {
   repair_damage();
 }
 
+TEST_F(SnapshotDamageTest, RepairNamesALostInodeThatOnlyASnapshotContains) {
+  overwrite_after_snapshot();
+  ASSERT_OK(unlink_name(writer_, "file"));
+  writer_.shut_down();
+  reader_.shut_down();
+  simulator_.run_for(5s);
+  administrator_.exchange_root_block(file_, "malformed");
+  EXPECT_THAT(repair_damage().damaged_files,
+              testing::Contains(testing::Field(&fsck::DamagedFile::path, "/.snapshots/first/file")));
+}
+
 TEST_F(SnapshotDamageTest, RepairRestoresALostRegistration) {
   overwrite_after_snapshot();
   damage_entry(kRootInode, make_key(KeyPrefix::kRegistration), std::nullopt);
