@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "fs/snapshot/snapshot_ids.h"
+#include "fs/snapshot/snapshot_browser.h"
 
 namespace gyrefs::fsck {
 namespace {

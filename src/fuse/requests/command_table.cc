@@ -1,5 +1,6 @@
 #include "fuse/requests/command_table.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
 #include "fuse/channel/query.h"
@@ -13,9 +14,11 @@ Status CommandTable::start_command(uint64_t id, Task<Status> command) {
 }
 
 Task<> CommandTable::run_command(uint64_t id, Task<Status> command) {
-  Command& entry = *commands_.at(id);
-  entry.status = co_await std::move(command);
-  entry.finished.set();
+  {
+    const std::shared_ptr<Command> entry = commands_.at(id);
+    const absl::Cleanup finish_command = [entry] { entry->finished.set(); };
+    entry->status = co_await std::move(command);
+  }
   // A query is repeated after a lapse, so the result outlasts its first answer.
   co_await environment_.runtime.sleep_for(2 * environment_.config.operation_timeout);
   commands_.erase(id);
@@ -26,11 +29,9 @@ Task<Result<std::string>> CommandTable::wait_for_result(std::string suffix) {
   if (!absl::SimpleAtoi(suffix.substr(kResultInfix.size()), &id) || !commands_.contains(id))
     co_return make_error(ESRCH);
   const std::shared_ptr<Command> command = commands_.at(id);
-  // The command ends at the deadline of its setxattr, unless a shutdown cancels it.
-  if (!co_await command->finished.wait_until(environment_.runtime.get_time() +
-                                             environment_.config.operation_timeout))
-    co_return make_error(EIO);
-  co_return std::to_string(get_error_number(command->status));
+  co_await command->finished.wait();
+  if (!command->status) co_return make_error(EIO);
+  co_return std::to_string(get_error_number(*command->status));
 }
 
 }  // namespace gyrefs::fuse

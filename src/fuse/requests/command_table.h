@@ -22,7 +22,8 @@ class CommandTable {
  private:
   struct Command {
     Event finished;
-    Status status;
+    // Stays empty if a shutdown cancels the command, whose outcome is then unknown.
+    std::optional<Status> status;
   };
 
   Task<> run_command(uint64_t id, Task<Status> command);

@@ -9,13 +9,16 @@ import re
 import shutil
 import struct
 import subprocess
+import time
 
 import pytest
 from damage_support import DATA_OFFSET
 from disk_format_support import IMAGE_SHA256_BY_VERSION, extract_image
 from file_layout import DIRECT_SHARD_WRITES
-from harness import MIB, get_error_message, open_descriptor, run_concurrently, run_gyrefs, wait_until
+from harness import (MIB, get_error_message, make_command, open_descriptor, run_concurrently, run_gyrefs,
+                     wait_until)
 from metrics_support import METRICS_PORT, get_endpoints, send_request
+from pause_support import pause_process
 from users import User, impersonate
 
 
@@ -256,3 +259,19 @@ def test_fsck_names_a_damaged_file_that_only_a_snapshot_contains(make_cluster):
             disk.write(bytes(64 * MIB - DATA_OFFSET))
     output = cluster.run_command("fsck", "--repair", check=False).stdout
     assert "/.snapshots/backup/thesis.tex: data in a snapshot is lost" in output
+
+
+@pytest.mark.parametrize("action", ["snapshot create {} backup", "quota set {} --project --bytes=1GiB"],
+                         ids=["snapshot", "quota"])
+def test_waiting_command_does_not_block_its_directory(make_cluster, action):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration="30s")
+    project = cluster.mounts[0] / "project"
+    project.mkdir()
+    run_gyrefs("project", "create", project)
+    with pause_process(cluster, "node-1"):
+        command = subprocess.Popen(make_command(*(word.format(project) for word in action.split())))
+        for _ in range(20):
+            time.sleep(0.1)
+            assert os.listdir(project) == []
+        assert command.poll() is None
+    assert command.wait() == 0

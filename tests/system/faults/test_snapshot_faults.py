@@ -57,24 +57,3 @@ def test_descriptors_in_a_snapshot_survive_an_expulsion(cluster):
         run_gyrefs("snapshot", "delete", cluster.mounts[0], "first")
         with pytest.raises(OSError, match="Stale|No such file"):
             os.stat("file", dir_fd=directory_descriptor)
-
-
-@pytest.mark.parametrize("action", [("snapshot", "create", "{}", "backup"),
-                                    ("quota", "set", "{}", "--project", "--bytes=1GiB")], ids=lambda words: words[0])
-def test_waiting_command_does_not_block_its_directory(make_cluster, action):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration="30s")
-    project = cluster.mounts[0] / "project"
-    project.mkdir()
-    run_gyrefs("project", "create", project)
-
-    def is_waiting(process):
-        call = Path(f"/proc/{process.pid}/wchan").read_text()
-        time.sleep(0.5)
-        return call == Path(f"/proc/{process.pid}/wchan").read_text() == "request_wait_answer"
-
-    with pause_process(cluster, "node-1"):
-        command = subprocess.Popen(make_command(*(word.format(project) for word in action)))
-        wait_until(lambda: is_waiting(command))
-        assert os.listdir(project) == []
-        assert command.poll() is None
-    assert command.wait() == 0
