@@ -13,6 +13,9 @@ A program made 20 hard links a second within a tree of 1,500 directories. All 15
 The check refuses only a file that is incomplete in all three walks. A file with an outside link that appears meanwhile is still refused by the assignment, whose set of unassigned files cannot grow.
 A program that keeps adding and removing links of one file can still fail all three walks.
 
+The test then found a second bug: the scan never ended beside one program that created files without a pause. It read a directory until a read was empty, and each visit gave that program the time for another entry.
+It now leaves a directory after a read that has reached the end, unless an unassigned entry of that read has been renamed. Programs that add over 32 entries during each visit can still keep it in their directory.
+
 ## Test
 
 `ProjectTest.ScanSucceedsWhileNewFilesAreLinkedWithinTheTree`

@@ -39,8 +39,7 @@ void add_damaged_paths(const Findings& findings, const cluster::Snapshot& snapsh
       const auto make_path = [&] { return directory_path + '/' + absl::Utf8SafeCEscape(entry.name()); };
       const auto child = findings.inodes.find(entry.inode());
       const bool is_missing = child == findings.inodes.end();
-      if (is_missing || (child->second.directory == 0 &&
-                         child->second.lost_version_birth.value_or(kInfinity) < snapshot.id))
+      if (is_missing || child->second.lost_version_birth.value_or(kInfinity) < snapshot.id)
         paths.try_emplace(entry.inode(), make_path());
       if (!is_missing && S_ISDIR(entry.type()) && visited_ids.insert(entry.inode()).second)
         queue.emplace_back(entry.inode(), make_path());

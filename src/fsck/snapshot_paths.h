@@ -5,7 +5,7 @@
 
 namespace gyrefs::fsck {
 
-// Returns one path in a snapshot for each inode without a live name that the snapshot cannot read.
+// Returns one path in a snapshot for each inode that the snapshot cannot read.
 std::map<InodeId, std::string> find_damaged_snapshot_paths(const Findings& findings,
                                                            const cluster::SnapshotList& snapshots);
 

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "fs/metanode/directory.h"
+#include "fs/quota/project_rules.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fs {
@@ -102,8 +103,11 @@ Task<Status> ProjectScanner::walk_tree(Visitor visit) {
       if (is_missing(entries.status())) break;
       if (!entries.ok()) co_return entries.status();
       if (entries->empty()) break;
+      has_missed_entry_ = false;
       CO_RETURN_IF_ERROR(co_await (this->*visit)(directory, *entries));
       visited_count_ += entries->size();
+      // A program that keeps creating files adds one during each visit, and those need none.
+      if (entries->size() < kScanStepEntryCount && !has_missed_entry_) break;
       cookie = entries->back().cookie;
     }
   }
@@ -162,6 +166,7 @@ Task<Status> ProjectScanner::try_assign_entries(const Directory& directory, cons
     LockedInode& inode = locked.at(entry.inode);
     CO_ASSIGN_OR_RETURN(const bool is_linked,
                         co_await has_link(locked.at(directory.id), entry.name, entry.inode));
+    has_missed_entry_ |= !is_linked && inode.is_live() && !is_project_final(inode, locked.at(directory.id));
     if (!is_linked || !inode.is_live()) continue;
     proto::Inode& record = inode.record;
     if (record.project() != 0 && record.project() != root_) {

@@ -72,6 +72,8 @@ class ProjectScanner {
   uint64_t& visited_count_;
   // `root_`, or 0 for a removal.
   InodeId project_ = 0;
+  // An unassigned entry of the current visit has been renamed, so the listing may have it at its end.
+  bool has_missed_entry_ = false;
   // Each follows its parent.
   std::deque<Directory> directories_;
   std::map<InodeId, LinkedFile> linked_files_;

@@ -1,13 +1,11 @@
 """Open bugs of snapshots, quotas and the repair. Each test asserts the promised result."""
 
 import contextlib
-import errno
-import functools
 import os
 import subprocess
 import time
 
-from harness import KIB, make_command, open_descriptor, run_concurrently, run_gyrefs
+from harness import make_command
 from known_issue_support import is_successful, mark_known_issue
 from system_calls import open_on_failing_node
 
@@ -23,18 +21,6 @@ def test_entry_that_is_added_during_a_creation_hides_no_snapshot(make_cluster):
             (cluster.mounts[1] / ".snapshots").mkdir()
     cluster.resume("node-2")
     assert creation.returncode != 0 or (cluster.mounts[0] / ".snapshots/backup/file").exists()
-
-
-def overwrite_until(path, offset, size, end_time):
-    """Returns the name of the first error, or None if every write before end_time succeeds."""
-    with open_descriptor(path, os.O_WRONLY) as descriptor:
-        try:
-            while time.monotonic() < end_time:
-                os.pwrite(descriptor, bytes(size), offset)
-                time.sleep(1)
-        except OSError as error:
-            return errno.errorcode[error.errno]
-    return None
 
 
 @mark_known_issue("the repair excludes all nodes before it refuses the mounted ones", strict=True)

@@ -1,13 +1,9 @@
 """Open bugs of quotas and projects. Each test asserts the promised result."""
 
-import functools
-import itertools
-import json
 import os
-import time
 
 import pytest
-from harness import MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
+from harness import MIB, open_descriptor, run_gyrefs, wait_until
 from known_issue_support import is_successful, mark_known_issue
 
 pytestmark = pytest.mark.parametrize("cluster", [{"nodes": 2, "block_servers": 3, "managers": 1}],
@@ -20,13 +16,6 @@ def create_project(cluster, *limits):
     run_gyrefs("project", "create", project)
     run_gyrefs("quota", "set", project, "--project", *limits)
     return project
-
-
-def get_grace_end_time(project):
-    """The command polls all nodes, which also updates the grace period."""
-    accounts = json.loads(run_gyrefs("usage", project, "--json").stdout)["accounts"]
-    [account] = [account for account in accounts if account["kind"] == "project"]
-    return account["bytes"]["grace_end_time"]
 
 
 @mark_known_issue("the thread's next lookup keeps the file open for 2 s")

@@ -1,26 +1,9 @@
 """Open bugs of snapshots. Each test asserts the promised result."""
 
-import functools
-import itertools
-import os
-import subprocess
-import time
-
-from administration_support import get_status
-from damage_support import DATA_OFFSET
-from file_layout import DIRECT_SHARD_WRITES
-from harness import MIB, make_command, open_descriptor, run_concurrently, run_gyrefs, wait_until
-from known_issue_support import is_successful, mark_known_issue
-from pause_support import pause_process
-from system_calls import UNPRIVILEGED_ID, drop_privileges
+from harness import run_gyrefs
+from known_issue_support import mark_known_issue
 
 SERVERS = {"block_servers": 3, "managers": 1}
-
-
-def measure_duration(function, *arguments):
-    start_time = time.monotonic()
-    function(*arguments)
-    return time.monotonic() - start_time
 
 
 @mark_known_issue("the times are those of the creation of the newest snapshot", strict=True)
