@@ -268,6 +268,8 @@ def test_waiting_command_does_not_block_its_directory(make_cluster, action):
     project = cluster.mounts[0] / "project"
     project.mkdir()
     run_gyrefs("project", "create", project)
+    # This takes the metanode role of the root directory, which either node can have.
+    cluster.mounts[0].chmod(0o711)
     with pause_process(cluster, "node-1"):
         command = subprocess.Popen(make_command(*(word.format(project) for word in action.split())))
         for _ in range(20):
