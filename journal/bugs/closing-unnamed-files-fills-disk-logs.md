@@ -1,4 +1,4 @@
-# Closing `O_TMPFILE` files under a snapshot deadlocks a full cluster (open)
+# Closing `O_TMPFILE` files under a snapshot deadlocks a full cluster
 
 Found by an independent operator test, model-labelled. 1,500 unnamed files with ACLs of 500 entries were open during `snapshot create`, on disks of 64 MiB. They were closed after data and metadata had reached ENOSPC.
 
@@ -7,13 +7,13 @@ With files that were created after the snapshot, both commands succeeded. They a
 
 ## Cause
 
-This is from reading the code. Every snapshot [covers a linkable inode](snapshot-keeps-space-of-unnamed-file.md), and no unlink has stored its header version.
+Every snapshot [covers a linkable inode](snapshot-keeps-space-of-unnamed-file.md), and no unlink has stored its header version.
 `Cleaner::delete_inode` uses `ChangeKind::kCommitted`, so it stores that version and its registration as an overdraft, without a reservation.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Cover a linkable inode by no snapshot, or store no header version in the deletion of an inode without links.
+No snapshot covers a linkable inode, so its deletion stores nothing. The reproduction then removed a file and the snapshot at once. A file that was open and unnamed in 0.5.0 and already has versions keeps its coverage.
 
 ## Test
 
-`test_file_is_removable_after_the_close_of_unnamed_files_under_a_snapshot` is an expected failure.
+`SnapshotTest.UnnamedFileIsOnlyInTheSnapshotsAfterItsFirstLink` asserts that the deletion stores no version.

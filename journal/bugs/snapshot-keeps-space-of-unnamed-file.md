@@ -13,7 +13,7 @@ An unnamed file of 100 MiB was open during `snapshot create`, and was then close
 No snapshot covers such an inode, and its first link stores `first_link_epoch`, up to which none covers it later. Without that bound, an overwrite after the link would store a version without a header version, and no purge would find it.
 A file of which 0.5.0 has stored versions keeps its coverage, because fsck would report those versions otherwise.
 
-The same coverage [deadlocked a full cluster](closing-unnamed-files-deadlocks.md).
+The same coverage [deadlocked a full cluster](closing-unnamed-files-fills-disk-logs.md).
 
 ## Test
 

@@ -1,19 +1,16 @@
 """Open bugs in which unreserved metadata fills the disk logs. Each test asserts the promised result."""
 
-import contextlib
 import ctypes
 import errno
 import functools
 import os
-import resource
 import subprocess
 import time
 
 import pytest
-from acl_support import encode_acl
 from buffered_files_support import WRITE_BUFFER_SIZE
 from harness import KIB, MIB, open_descriptor, run_concurrently, run_gyrefs
-from known_issue_support import is_successful, mark_known_issue
+from known_issue_support import mark_known_issue
 
 
 @pytest.fixture
@@ -57,27 +54,6 @@ def create_fragmented_file(path, extent_count):
     with open_descriptor(path) as descriptor:
         for index in range(extent_count):
             os.pwrite(descriptor, b"x", 2 * index)
-
-
-@mark_known_issue("the deletion of an unnamed file stores a header version without a reservation")
-def test_file_is_removable_after_the_close_of_unnamed_files_under_a_snapshot(cluster):
-    mount, remote_mount = cluster.mounts
-    scratch = mount / "scratch"
-    scratch.mkdir()
-    # The ACL enlarges the headers, so that fewer files suffice.
-    acl = encode_acl(users=[(2000 + index, 6) for index in range(500)])
-    os.setxattr(scratch, "system.posix_acl_default", acl)
-    with contextlib.ExitStack() as stack:
-        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
-        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
-        for _ in range(1500):
-            stack.enter_context(open_descriptor(scratch, os.O_TMPFILE | os.O_RDWR))
-        run_gyrefs("snapshot", "create", mount, "nightly")
-        fill_data_area(mount)
-        fill_metadata_area(mount)
-    time.sleep(40)
-    assert is_successful(os.unlink, remote_mount / "large")
 
 
 def create_file_for_each_owner(directory, owner_ids):

@@ -264,9 +264,9 @@ TEST_F(QuotaTest, OverwritesDoNotTakeTurnsIfTheRemainderFitsOneWrite) {
   constexpr int64_t kWriteSize = 8192;
   ASSERT_OK(write(writer_, 0, kWriteCount * kWriteSize));
   set_limits(kQuotaUser, {.byte_count = kWriteCount * kWriteSize + kWriteSize * 3 / 2});
-  std::vector<std::shared_ptr<std::optional<Status>>> results;
+  std::vector<std::shared_ptr<std::optional<Status>>> results(kWriteCount);
   for (int64_t index = 0; index < kWriteCount; ++index)
-    results.push_back(start_write(nodes_[index % 2], index * kWriteSize, kWriteSize));
+    results[index] = start_write(nodes_[index % 2], index * kWriteSize, kWriteSize);
   wait_until(
       [&] { return std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }); });
   for (const auto& result : results) EXPECT_OK(result->value());
