@@ -1,5 +1,6 @@
 """Open bugs of changes that have taken effect before a lapse. Each test asserts the right result."""
 
+import contextlib
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +24,21 @@ def cluster(make_cluster):
 
 def wait_for_recovery(cluster, name):
     wait_until(lambda: count_log_lines(cluster, f"recovered {name}") > 0)
+
+
+@contextlib.contextmanager
+def lapse_before_reply(cluster, function, *arguments):
+    """Calls `function`, which changes a directory on node-0. The block runs after the commit, in a lapse."""
+    servers = [server["name"] for server in cluster.load_config()["block_server"]]
+    with ThreadPoolExecutor() as pool:
+        # The commit waits for the block servers, so the pause of node-0 precedes the reply.
+        cluster.pause(*servers)
+        call = pool.submit(function, *arguments)
+        time.sleep(0.7)
+        with pause_process(cluster, "node-0"):
+            cluster.resume(*servers)
+            wait_for_recovery(cluster, "node-0")
+            yield call
 
 
 def zero_range_as_user(descriptor):
@@ -80,18 +96,31 @@ def test_link_before_a_lapse_succeeds_after_the_removal_of_both_names(cluster):
     time.sleep(1)
     (linker_directory / "source").stat()
     (linker_directory / "target").exists()
-    servers = [server["name"] for server in cluster.load_config()["block_server"]]
-    with ThreadPoolExecutor() as pool:
-        # The commit waits for the block servers, so the pause of node-0 precedes the reply.
-        cluster.pause(*servers)
-        link = pool.submit(is_successful, os.link, linker_directory / "source", linker_directory / "target")
-        time.sleep(0.5)
-        with pause_process(cluster, "node-0"):
-            cluster.resume(*servers)
-            wait_for_recovery(cluster, "node-0")
-            if not (owner_directory / "target").exists():
-                pytest.skip("the pause of node-0 has preceded the commit of link")
-            (owner_directory / "target").unlink()
-            (owner_directory / "source").unlink()
-            time.sleep(1)
-        assert link.result()
+    names = linker_directory / "source", linker_directory / "target"
+    with lapse_before_reply(cluster, is_successful, os.link, *names) as link:
+        if not (owner_directory / "target").exists():
+            pytest.skip("the pause of node-0 has preceded the commit of link")
+        (owner_directory / "target").unlink()
+        (owner_directory / "source").unlink()
+        time.sleep(1)
+    assert link.result()
+
+
+@mark_known_issue("the check after the resumption precedes the reply that moves the kernel's entry")
+def test_directory_has_its_true_parent_after_its_rename_is_reverted_during_a_lapse(cluster):
+    renamer_root, other_root, watcher_root = cluster.get_paths("spool")
+    (other_root / "queued/job").mkdir(parents=True)
+    (other_root / "running").mkdir()
+    with (open_descriptor(renamer_root / "queued/job", os.O_RDONLY) as directory,
+          open_descriptor(watcher_root / "queued/job", os.O_RDONLY)):
+        time.sleep(1.5)
+        names = renamer_root / "queued/job", renamer_root / "running/job"
+        for name in names * 2:
+            name.exists()
+        with lapse_before_reply(cluster, os.rename, *names) as rename:
+            if not (other_root / "running/job").exists():
+                pytest.skip("the pause of node-0 has preceded the commit of rename")
+            (other_root / "running/job").rename(other_root / "queued/job")
+        rename.result()
+        time.sleep(5)
+        assert os.stat("..", dir_fd=directory).st_ino == (other_root / "queued").stat().st_ino
