@@ -1,5 +1,6 @@
 #include "fuse/caller/call_timer.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include "base/timeouts.h"
@@ -118,6 +119,8 @@ bool add_boundaries(CallState& call, const Request& request, Duration idle_time,
                                               (call.opcode == FUSE_GETATTR && opcode != FUSE_GETATTR));
   if (call.opcode == FUSE_READLINK) {
     ++boundaries.symlink_count;
+  } else if (!follows_step && call.dot_component_count > 0) {
+    --call.dot_component_count;
   } else if (!follows_step) {
     ++boundaries.first_request_count;
   }
@@ -133,6 +136,9 @@ void start_call(CallState& call, TimePoint start_time, TimePoint now) {
   call.lock_stall_end.reset();
   call.boundaries = {};
   call.sendfile_call.reset();
+  call.path_call.reset();
+  call.dot_component_count = 0;
+  call.finished_read_count.reset();
 }
 
 void end_stall(CallState& call, TimePoint time) {
@@ -141,6 +147,32 @@ void end_stall(CallState& call, TimePoint time) {
 }
 
 }  // namespace
+
+bool is_path_step(const Request& request) {
+  return request.has_opcode(FUSE_LOOKUP) || is_permission_check(request);
+}
+
+void CallState::record_path_call(std::optional<PathCall> current) {
+  if (path_call) {
+    if (path_call != current) continuing_opcodes = 0;
+  } else if (current) {
+    for (const auto name : absl::StrSplit(current->path, '/'))
+      dot_component_count += name == "." || name == ".." ? 1 : 0;
+    path_call = std::move(current);
+  }
+}
+
+void CallState::record_page_reader(std::optional<uint64_t> read_count) {
+  // The kernel repeats a failed READ within one page fault.
+  if (read_count ? finished_read_count.value_or(*read_count) != *read_count : !has_failed_request)
+    continuing_opcodes = 0;
+  finished_read_count = read_count;
+}
+
+bool CallState::may_follow_stalled_page_read(const Request& request) const {
+  return is_page_read(request) && continuing_opcodes == make_opcode_set(FUSE_READ) && !sendfile_call &&
+         (has_stalled() || !ambiguous_calls.empty());
+}
 
 CallTimer::CallTimer(Duration timeout)
     : timeout_(timeout), grace_period_(std::min(timeout / 2, kMaxGracePeriod)) {}
@@ -212,6 +244,7 @@ void CallTimer::end_request(const Request& request, const Reply& reply, CallStat
   call.node_id = request.header.nodeid;
   if (call.opcode == FUSE_LOOKUP) call.node_id = reply.ok() ? decode_entry_node_id(*reply) : 0;
   call.reply_time = now;
+  call.has_failed_request = !reply.ok();
   update_write_stall(request, call, begin, now);
   // The wait for a file lock is no stall. The request's deadline counts from the end or the interrupt of that
   // wait.

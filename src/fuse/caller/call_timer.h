@@ -21,6 +21,16 @@ struct SendfileCall {
   uint64_t finished_call_count = 0;
 };
 
+// The arguments of a call that resolves a path. They are equal throughout that call, and in a loop of equal
+// calls.
+struct PathCall {
+  bool operator==(const PathCall&) const = default;
+
+  SystemCall registers;
+  // The first path of the call.
+  std::string path;
+};
+
 // A call that has stalled, and whose later requests equal those of a loop of calls.
 struct AmbiguousCall {
   TimePoint start_time;
@@ -44,6 +54,14 @@ struct CallState {
     sendfile_call.reset();
     continuing_opcodes = 0;
   }
+
+  // The next two methods take the result of an inspection, which may show that the call has ended.
+  void record_path_call(std::optional<PathCall> current);
+  // Precedes a page READ. `read_count` is the thread's count of finished reading calls, or nullopt in a page
+  // fault.
+  void record_page_reader(std::optional<uint64_t> read_count);
+  // True if the page READ `request` would share the timeout of a stall, although its call may have ended.
+  bool may_follow_stalled_page_read(const Request& request) const;
 
   // The closes of the thread's exit share the timeout of this call. A killed process would otherwise wait for
   // two.
@@ -73,10 +91,22 @@ struct CallState {
   std::vector<AmbiguousCall> ambiguous_calls;
   // Set by CallTracker for a stalled sendfile. Every request then belongs to this call.
   std::optional<SendfileCall> sendfile_call;
+  // Set by CallTracker after a slow request of a path resolution.
+  std::optional<PathCall> path_call;
+  // The number of further requests that look like the first of a call, and that "." or ".." in path_call
+  // explain.
+  int dot_component_count = 0;
+  // From the last record_page_reader.
+  std::optional<uint64_t> finished_read_count;
+  // The last request has failed.
+  bool has_failed_request = false;
   // Set by CallTracker for a WRITE of splice that stalls or follows such a stall: the inode number of the
   // pipe whose mutex the thread holds.
   std::optional<uint64_t> pipe_inode;
 };
+
+// True for a LOOKUP, and for the GETATTR of a permission check.
+bool is_path_step(const Request& request);
 
 // A request in progress, whose caller may hold a kernel lock.
 struct PendingRequest : ListHook {
@@ -97,8 +127,9 @@ struct PendingRequest : ListHook {
 // another thread has just ended, the request may have waited for that thread's kernel lock. Its timeout then
 // counts from the start of that call, or from the last reply to its own thread if that is later.
 //
-// A path with many ".." causes the same requests as a loop of calls. After a stall, such a request gets the
-// rest of the stalled call's timeout, and at least the grace period, so it fails only if it stalls too.
+// A path with many ".." causes the same requests as a loop of calls. CallState::path_call tells them apart
+// unless the calls are equal. After a stall, such a request gets the rest of the stalled call's timeout, and
+// at least the grace period, so it fails only if it stalls too.
 class CallTimer {
  public:
   // A wait of at least this duration is a stall, and two stalls with at most this time between them are

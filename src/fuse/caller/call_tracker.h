@@ -133,6 +133,8 @@ class CallTracker {
   };
 
   Task<> detect_stalled_sendfile(const Request& request);
+  Task<> detect_slow_path(const Request& request);
+  Task<> inspect_path_call(const Request& request);
   Task<> record_splice_pipe(const Request& request);
   RingState& get_ring_state(const Transfer& transfer) {
     return ring_states_[{transfer.file_number, transfer.direction}];

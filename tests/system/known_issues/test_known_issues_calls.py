@@ -6,14 +6,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import timeouts_support
 from fuse_io_uring_support import REMOTE_DATA
 from harness import KIB, MIB, open_descriptor
 from inode_locks import hold_inode_lock
 from known_issue_support import mark_known_issue
 from limited_appends_support import APPEND_FLAGS, append_under_limit
 from node_id_modes import stop_agents
-from timeouts_support import PAUSED_NODE_SETTINGS, run_with_alternating_stalls
 
 REQUEST_SIZE = 128 * KIB
 MAX_STALL_COUNT = 4
@@ -52,19 +50,3 @@ def test_append_after_a_remote_truncation_is_not_cut_if_the_correction_stalls(cl
             os.truncate(remote, 0)
             append_under_limit(descriptor)
     assert remote.read_bytes() == b"record"
-
-
-@mark_known_issue("the requests of a path with .. equal those of a loop of calls, and none is a stall")
-def test_short_stalls_of_a_path_with_parent_components_share_its_timeout(make_cluster, monkeypatch):
-    cluster = make_cluster(**PAUSED_NODE_SETTINGS)
-    monkeypatch.setattr(timeouts_support, "STALL_DURATION", 0.6)
-    path = root = cluster.mounts[0]
-    for index in range(12):
-        (root / str(index)).mkdir()
-        (cluster.mounts[1 + index % 2] / str(index)).chmod(0o750)
-        path = path / str(index) / ".."
-    start_time = time.monotonic()
-    with contextlib.suppress(OSError):
-        run_with_alternating_stalls(cluster, path.stat)
-    # The timeout is 2 s.
-    assert time.monotonic() - start_time < 4

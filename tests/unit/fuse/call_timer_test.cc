@@ -190,6 +190,51 @@ TEST_F(CallTimerTest, PathSharesOneTimeoutAcrossAnyNumberOfParentComponents) {
   EXPECT_EQ(get_elapsed_time(), kTimeout + 10s);
 }
 
+TEST_F(CallTimerTest, KnownPathWithParentComponentsHasOneTimeoutWithoutAStall) {
+  PathCall call;
+  for (int count = 0; count < 200; ++count) call.path += "a/../";
+  ASSERT_TRUE(serve_call(1, make_walk(1, 2, 600ms)));
+  calls_[1].record_path_call(call);
+  int count = 1;
+  while (count < 200 && serve_call(1, make_walk(1, 2, 600ms))) ++count;
+  EXPECT_GE(get_elapsed_time(), kTimeout);
+  EXPECT_LT(get_elapsed_time(), kCallLimit);
+}
+
+TEST_F(CallTimerTest, LoopOfEqualPathsWithAParentComponentDoesNotFail) {
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(serve_call(1, make_walk(1, 2, 600ms)));
+    calls_[1].record_path_call(PathCall{.path = "a/../a"});
+  }
+}
+
+TEST_F(CallTimerTest, CallWithAnotherPathGetsAFullTimeout) {
+  for (int index = 0; index < 10; ++index) {
+    const PathCall call{.path = std::to_string(index)};
+    if (index > 0) calls_[1].record_path_call(call);
+    ASSERT_TRUE(serve_call(1, make_walk(1, 2, 40s)));
+    calls_[1].record_path_call(call);
+  }
+}
+
+TEST_F(CallTimerTest, PageReadsShareATimeoutOnlyWithinOneCallOrAfterAFailure) {
+  const Step read{.opcode = FUSE_READ, .latency = 40s, .arguments = std::string(sizeof(fuse_read_in), '\0')};
+  // Three page faults, and two reading calls.
+  for (const std::optional<uint64_t> read_count : {std::optional<uint64_t>(), {}, {}}) {
+    calls_[1].record_page_reader(read_count);
+    ASSERT_TRUE(serve_request(1, read));
+  }
+  calls_[1].finished_read_count = 1;
+  calls_[1].record_page_reader(2);
+  const TimePoint start_time = now_;
+  ASSERT_TRUE(serve_request(1, read));
+  calls_[1].record_page_reader(2);
+  EXPECT_FALSE(serve_request(1, read));
+  calls_[1].record_page_reader(std::nullopt);
+  EXPECT_FALSE(serve_request(1, read));
+  EXPECT_LT(now_ - start_time, kCallLimit);
+}
+
 TEST_F(CallTimerTest, CallAfterAWatchedCallGetsAFullTimeout) {
   ASSERT_TRUE(serve_call(1, make_walk(1, 2, 50s)));
   calls_[1].end_sendfile_call();
