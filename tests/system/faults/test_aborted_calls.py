@@ -1,45 +1,16 @@
 """A call that ends with its daemon has an unknown outcome, which is final once that node is recovered."""
 
-import errno
 import os
-import random
-import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from fuse_split_calls_support import stop_node_during_split_call
-from harness import MIB, open_descriptor, wait_until
+from aborted_calls_support import (abort_change, abort_extension, kill_node_during_split_call,
+                                   kill_with_supervisor)
+from harness import open_descriptor, wait_until
 from stalled_extensions_support import read_with_sendfile
 from system_calls import LIBC, open_on_failing_node, raise_if_failed
 
 MNT_FORCE, MNT_DETACH = 1, 2
-
-
-def kill_with_supervisor(cluster, name):
-    supervisor = cluster.find_supervisor(name)
-    # The daemon must not start another supervisor.
-    cluster.pause(name)
-    os.kill(supervisor, signal.SIGKILL)
-    cluster.kill(name)
-
-
-def abort_change(cluster, change, abort):
-    """Calls `change` on node-1 while its metanode node-0 is paused, and fails the call with `abort`.
-
-    Returns False if the call has succeeded, because a slow node-0 had passed the role on.
-    """
-    with ThreadPoolExecutor(1) as executor:
-        cluster.pause("node-0")
-        try:
-            result = executor.submit(change)
-            time.sleep(1)
-            abort()
-            error = result.exception()
-            assert error is None or error.errno in (errno.ECONNABORTED, errno.ENOTCONN)
-            return error is not None
-        finally:
-            cluster.resume("node-0")
 
 
 def wait_for_recovery(cluster, name):
@@ -82,41 +53,20 @@ def test_aborted_append_has_no_effect_after_the_recovery(make_cluster, method):
 
 def test_copy_includes_the_extension_of_a_dead_writer_after_its_recovery(make_cluster):
     cluster = make_cluster(nodes=3, managers=1, block_servers=3, lease_duration="12s")
-    paths = cluster.get_paths("file")
-    with (open_descriptor(paths[0]) as metanode_file, open_on_failing_node(paths[1]) as writer,
-          open_descriptor(paths[2], os.O_RDONLY) as watcher):
-        # Makes node-0 the metanode.
-        os.fchmod(metanode_file, 0o600)
-        os.write(writer, b"ab")
-        # Without its delegation, the writer reports no size before the metanode has answered.
-        os.fstat(watcher)
-        abort_change(cluster, lambda: os.write(writer, b"cde"),
-                     lambda: kill_with_supervisor(cluster, "node-1"))
+    with abort_extension(cluster) as watcher:
         wait_for_recovery(cluster, "node-1")
         # The watcher fetches the size by itself: no call on its node sends a request for it.
         wait_until(lambda: read_with_sendfile(watcher) == len(b"cde"))
-    assert assert_contents_are_final(cluster, "node-1", paths[2]) == b"abcde"
+    assert assert_contents_are_final(cluster, "node-1", cluster.mounts[2] / "file") == b"abcde"
 
 
 @pytest.mark.parametrize("is_write", [True, False], ids=["write", "read"])
 def test_split_call_of_a_killed_node_is_whole_after_the_recovery(make_cluster, is_write):
     """The kernel drops an error once it has transferred bytes, so the count can be short."""
     cluster = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
-    local, remote = cluster.get_paths("file")
-    data = random.Random(1).randbytes(8 * MIB)
-    remote.write_bytes(b"x" if is_write else data)
-    with open_on_failing_node(local) as descriptor, ThreadPoolExecutor(1) as executor:
-        os.pread(descriptor, 1, 0)
-        os.pwrite(descriptor, data[:1], 0)
-
-        def transfer_data():
-            if is_write:
-                return data[:os.pwrite(descriptor, data, 0)]
-            return os.pread(descriptor, len(data), 0)
-
-        call = stop_node_during_split_call(cluster, executor, transfer_data, signal.SIGKILL)
-        transferred = b"" if isinstance(call.exception(), OSError) else call.result()
+    data, call = kill_node_during_split_call(cluster, is_write)
+    transferred = b"" if isinstance(call.exception(), OSError) else call.result()
     assert data.startswith(transferred)
     wait_for_recovery(cluster, "node-0")
-    contents = assert_contents_are_final(cluster, "node-0", remote)
+    contents = assert_contents_are_final(cluster, "node-0", cluster.mounts[1] / "file")
     assert contents in (data, data[:1]) and len(contents) >= len(transferred)

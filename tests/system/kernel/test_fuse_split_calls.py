@@ -205,7 +205,7 @@ def test_read_through_overlayfs_is_one_call(cluster, tmp_path):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
 def test_count_of_a_split_write_whose_node_stops(cluster, signal_number):
-    """The full count after SIGKILL is in test_known_issues_calls.py."""
+    """The full count after SIGKILL is in test_known_issues_aborted_calls.py."""
     data = random.Random(1).randbytes(8 * MIB)
     with (open_on_failing_node(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as descriptor,
           ThreadPoolExecutor(1) as executor):

@@ -7,11 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fuse_io_uring_support import REMOTE_DATA
-from harness import KIB, MIB, open_descriptor
+from harness import KIB, MIB, open_descriptor, wait_until
 from inode_locks import hold_inode_lock
 from known_issue_support import mark_known_issue
 from limited_appends_support import APPEND_FLAGS, append_under_limit
 from node_id_modes import stop_agents
+from system_calls import get_cached_size
 
 REQUEST_SIZE = 128 * KIB
 MAX_STALL_COUNT = 4
@@ -50,3 +51,18 @@ def test_append_after_a_remote_truncation_is_not_cut_if_the_correction_stalls(cl
             os.truncate(remote, 0)
             append_under_limit(descriptor)
     assert remote.read_bytes() == b"record"
+
+
+@mark_known_issue("the kernel derives the position from the size marker")
+def test_position_after_an_append_with_a_late_lease_is_the_end_of_its_record(cluster):
+    path = cluster.mounts[0] / "log"
+    with (open_descriptor(path, APPEND_FLAGS) as descriptor, open_descriptor(path, os.O_RDONLY),
+          ThreadPoolExecutor(1) as executor):
+        cluster.pause("manager-0")
+        try:
+            wait_until(lambda: get_cached_size(descriptor) > 1 << 62)
+            append = executor.submit(os.write, descriptor, b"record")
+            time.sleep(0.5)
+        finally:
+            cluster.resume("manager-0")
+        assert append.result() == os.lseek(descriptor, 0, os.SEEK_CUR)
