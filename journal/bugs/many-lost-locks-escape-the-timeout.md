@@ -1,4 +1,4 @@
-# Thousands of lost locks on shared files escape lost_lock_timeout (open)
+# Thousands of lost locks on shared files escape lost_lock_timeout
 
 Found by an independent client test, model-labelled.
 
@@ -14,10 +14,10 @@ All processes ended after 34 s if each had locked 100 files of its own, and also
 This follows from the code. `add_lock_result` runs once for each lock, and copies the descriptor of each process that has the file open, to get its file number.
 One search thus makes 12,800 x 128 copies, each with an ioctl and a FLUSH request. `LostLockMonitor` sends signals only after a search has ended.
 
-## Suggested fix
+## Fix
 
-Fetch the file number of each descriptor once in a search, and look the locks up in the result.
+The search groups the locks by file, and copies each descriptor once. It also no longer lists the other users for each lock of a running mount, where nothing read those lists. The 128 processes then ended after 32 s.
 
 ## Test
 
-`test_timeout_ends_many_ranks_with_lost_locks_on_the_same_files` is an expected failure.
+`test_holders_of_many_shared_locks_are_terminated` has 768 processes and 8 files, and fails with the binary of `3aeb5b30`. Its first version, with 256 and 20, passed there within its 60 s.

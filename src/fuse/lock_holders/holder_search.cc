@@ -198,14 +198,6 @@ bool is_locker(ProcessIdentity process, const LockHolder& lock) {
   return process.id == lock.process_id && process.start_time <= lock.grant_time;
 }
 
-// Returns null unless `process`, which has the files `used`, may have `lock`.
-const std::string* find_locked_path(ProcessIdentity process, const UsedFiles& used, const LockHolder& lock) {
-  if (lock.is_process_lock != 0 && !is_locker(process, lock)) return nullptr;
-  if (const auto file = used.open_files.find(lock.file); file != used.open_files.end()) return &file->second;
-  const auto mapping = used.mapped_files.find(lock.file);
-  return lock.is_process_lock == 0 && mapping != used.mapped_files.end() ? &mapping->second : nullptr;
-}
-
 // A process that has the file of a lock.
 struct FileUser {
   FoundProcess process;
@@ -213,6 +205,23 @@ struct FileUser {
   std::vector<ThreadDescriptor> descriptors;
   // /proc does not show the open file description of a mapping.
   bool has_mapping = false;
+};
+
+// Copies each descriptor of one file once, however many locks that file has.
+class FileNumberCache {
+ public:
+  explicit FileNumberCache(FileIdentity file) : file_(file) {}
+
+  const Result<uint64_t>& get_file_number(ThreadDescriptor descriptor) {
+    const auto [entry, is_new] = numbers_.try_emplace({descriptor.thread_id, descriptor.descriptor});
+    if (is_new) entry->second = copies_.get_file_number(descriptor.thread_id, descriptor.descriptor, file_);
+    return entry->second;
+  }
+
+ private:
+  const FileIdentity file_;
+  DescriptorCopies copies_;
+  std::map<std::pair<uint32_t, int>, Result<uint64_t>> numbers_;
 };
 
 enum class Ownership : uint8_t { kNone, kPossible, kCertain };
@@ -268,30 +277,32 @@ Ownership classify_user_of_dead_mount(const ProcessTree& tree, const FileUser& u
 }
 
 void add_lock_result(const ProcessTree& tree, uint64_t key, const SearchedLock& lock,
-                     const std::vector<FileUser>& users, HolderSearchResult& result) {
+                     const std::vector<FileUser>& users, FileNumberCache& numbers,
+                     HolderSearchResult& result) {
   // This read follows the search, so an equal id shows that no other mount has had the device number.
   const uint64_t superblock_id = read_superblock_id(lock.holder.file.device);
   const bool is_mount_known = superblock_id != 0 && lock.holder.superblock_id != 0;
   if (is_mount_known && superblock_id != lock.holder.superblock_id) return;
   const auto locker = std::ranges::find_if(
       users, [&](const FileUser& user) { return is_locker(user.process.identity, lock.holder); });
-  DescriptorCopies copies;
   const auto has_file_number = [&](ThreadDescriptor descriptor) -> Result<bool> {
-    ASSIGN_OR_RETURN(const uint64_t number,
-                     copies.get_file_number(descriptor.thread_id, descriptor.descriptor, lock.holder.file));
+    ASSIGN_OR_RETURN(const uint64_t number, numbers.get_file_number(descriptor));
     return number == lock.file_number;
   };
   std::map<Ownership, std::vector<FoundProcess>> processes;
   for (const FileUser& user : users) {
+    if (lock.holder.is_process_lock != 0 &&
+        (!is_locker(user.process.identity, lock.holder) || user.descriptors.empty()))
+      continue;
     const Ownership ownership =
         lock.holder.is_process_lock != 0 ? Ownership::kCertain
         : lock.file_number
             ? classify_user(user, has_file_number)
             : classify_user_of_dead_mount(tree, user, locker == users.end() ? nullptr : &*locker, lock);
-    if (ownership == Ownership::kNone) {
-      result.bystanders[key].insert(user.process.identity);
-    } else {
+    if (ownership != Ownership::kNone) {
       processes[ownership].push_back(user.process);
+    } else if (!lock.file_number) {
+      result.bystanders[key].insert(user.process.identity);
     }
   }
   if (processes.empty()) return;
@@ -324,8 +335,12 @@ Result<HolderSearchResult> search_processes(const CallerThread& observer,
   ProcessTree tree(observer);
   RETURN_IF_ERROR(tree.read_processes());
   std::set<FileIdentity> files;
-  for (const auto& [key, lock] : locks) files.insert(lock.holder.file);
-  std::map<uint64_t, std::vector<FileUser>> users_by_key;
+  std::map<FileIdentity, std::vector<uint64_t>> keys_by_file;
+  for (const auto& [key, lock] : locks) {
+    files.insert(lock.holder.file);
+    keys_by_file[lock.holder.file].push_back(key);
+  }
+  std::map<FileIdentity, std::vector<FileUser>> users_by_file;
   for (const auto& [process_id, record] : tree.get_records()) {
     const auto may_have_lock = [process = record.identity](const auto& entry) {
       return entry.second.holder.is_process_lock == 0 || is_locker(process, entry.second.holder);
@@ -333,19 +348,22 @@ Result<HolderSearchResult> search_processes(const CallerThread& observer,
     if (std::ranges::none_of(locks, may_have_lock)) continue;
     Result<UsedFiles> used = read_used_files(observer, record.identity, files);
     RETURN_IF_ERROR(ignore_hidden_process(used.status()));
-    if (!used.ok() || (used->open_files.empty() && used->mapped_files.empty())) continue;
-    for (const auto& [key, lock] : locks) {
-      const FileIdentity file = lock.holder.file;
-      if (const std::string* const path = find_locked_path(record.identity, *used, lock.holder)) {
-        users_by_key[key].push_back({{record.identity, record.name, *path},
+    if (!used.ok()) continue;
+    std::map<FileIdentity, std::string> paths = used->open_files;
+    paths.insert(used->mapped_files.begin(), used->mapped_files.end());
+    for (const auto& [file, path] : paths) {
+      users_by_file[file].push_back({{record.identity, record.name, path},
                                      record.parent_id,
                                      used->descriptors[file],
                                      used->mapped_files.contains(file)});
-      }
     }
   }
   HolderSearchResult result;
-  for (const auto& [key, users] : users_by_key) add_lock_result(tree, key, locks.at(key), users, result);
+  for (const auto& [file, users] : users_by_file) {
+    FileNumberCache numbers(file);
+    for (const uint64_t key : keys_by_file.at(file))
+      add_lock_result(tree, key, locks.at(key), users, numbers, result);
+  }
   for (const auto& [key, lock] : locks) add_hidden_holder(tree, key, lock, result);
   for (const FoundProcess& process : signalled_processes)
     std::ranges::move(tree.list_subtree(process), std::back_inserter(result.survivors));

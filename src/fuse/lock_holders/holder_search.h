@@ -48,7 +48,8 @@ struct FoundHolders {
 struct HolderSearchResult {
   // By the key of the lock. Omits the locks that no process has.
   std::map<uint64_t, FoundHolders> locks;
-  // By the key of the lock: the processes that have its file only through other open file descriptions.
+  // By the key of an adopted lock: the processes that have its file only through other open file
+  // descriptions.
   std::map<uint64_t, std::set<ProcessIdentity>> bystanders;
   // The signalled processes that have not exited, and their descendants.
   std::vector<FoundProcess> survivors;

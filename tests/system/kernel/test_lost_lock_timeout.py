@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import select
 import signal
@@ -9,7 +10,7 @@ import struct
 import time
 
 import pytest
-from harness import find_agent_launcher_of, wait_until
+from harness import find_agent_launcher_of, open_descriptor, run_gyrefs, wait_until
 from known_issue_support import is_successful
 from lost_locks_support import (HIDE_STATEMENT, LOCK_STATEMENTS, MAP_STATEMENT, MKDIR_STATEMENT,
                                 OPEN_STATEMENT, Interpreter, drop_locks_of_first_node, find_holder_file)
@@ -31,6 +32,22 @@ def clean_up(*_):
             os.unlink(f"{root}/journal")
         time.sleep(0.05)
 signal.signal(signal.SIGTERM, clean_up)
+"""
+# Each rank keeps a shared lock on each file until its parent exits.
+SHARED_LOCKS_PROGRAM = """
+def start_ranks(count, names):
+    exit_reader, exit_writer = os.pipe()
+    ready_reader, ready_writer = os.pipe()
+    for _ in range(count):
+        if os.fork() == 0:
+            os.close(exit_writer)
+            for name in names:
+                fcntl.flock(os.open(f"{root}/{name}", os.O_RDONLY), fcntl.LOCK_SH)
+            os.close(ready_writer)
+            os.read(exit_reader, 1)
+            os._exit(0)
+    os.close(ready_writer)
+    os.read(ready_reader, 1)
 """
 
 
@@ -101,6 +118,23 @@ def test_holder_with_only_a_mapping_is_terminated(cluster, fault):
         drop_locks_of_first_node(cluster, fault)
         assert holder.process.wait(60) == -signal.SIGTERM
     (cluster.mounts[0] / "directory").mkdir()
+
+
+def test_holders_of_many_shared_locks_are_terminated(cluster):
+    root = cluster.mounts[0]
+    names = ["lock", *map(str, range(7))]
+    for name in names:
+        (root / name).touch()
+    with Interpreter(root) as job:
+        job.run_statements(f"exec({SHARED_LOCKS_PROGRAM!r})", f"start_ranks(768, {names})")
+        cluster.pause("node-0")
+        run_gyrefs("node", "expel", cluster.config_path, "node-0")
+        for name in names:
+            with open_descriptor(cluster.mounts[1] / name) as descriptor:
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+        cluster.resume("node-0")
+        wait_until(lambda: is_successful(os.mkdir, root / "directory"), timeout=60)
+        job.run_statements("assert {os.wait()[1] for _ in range(768)} == {15}")
 
 
 def test_locker_without_a_visible_descriptor_is_terminated(cluster):
