@@ -6,7 +6,20 @@ A descriptor in a socket message or an io_uring instance keeps a `flock` lock, a
 On a running mount, the missing RELEASE proves that the lock is held, so the timeout now terminates its requester and that process's descendants.
 `test_locker_without_a_visible_descriptor_is_terminated` fails with release 0.5.0.
 
-A requester that has exited, or holders that keep forking, still escape (`test_timeout_ends_a_hidden_lock_whose_requester_has_exited`, an expected failure). Neither of these options was built:
+## A requester that has exited, and a restart
+
+After a restart such a lock counted as released, so its job went on without it. After an expulsion, it stopped the mount without end if the requester had exited.
+
+- The search now also reads the threads whose descriptor table differs by `kcmp`. That is exact, and costs one system call for each thread.
+- `fdinfo` counts the unread descriptors of a socket (`scm_fds`), although it does not name their files. So the requester or the [opener](lost-lock-timeout-kills-readers.md#a-requester-that-has-exited) is the holder while it has such a socket, and the mount's superblock exists.
+  The superblock alone is no evidence: any working directory keeps it.
+
+All four cases of `test_hidden_holder_is_terminated` fail with the binary of `3aeb5b30`.
+
+## What remains
+
+A file that only an io_uring instance or a third process's socket holds is still missed. A job that locks through one mount and writes through another is not stopped: no request links the two, and the other mount can be on another machine.
+Holders that keep forking escape the signals. Neither of these options was built:
 
 | Option | Objection |
 |---|---|

@@ -12,10 +12,13 @@ A known issue of release 0.5.0.
 
 To spare every process that does not descend from the requester was rejected. In `exec 9>lock; flock 9`, the holder is the requester's parent.
 
-## What remains
+## A requester that has exited
 
-After a restart, if the requester has exited, as in that example, nothing identifies the description, and all processes with the file are terminated
-(`test_timeout_of_an_inherited_lock_terminates_no_reader_after_a_restart`, an expected failure). A record of the processes that share the description at the grant would need a search of `/proc` for each lock.
+After a restart, nothing identified the description in that example, so all processes with the file were terminated. A record of the processes that share the description at the grant would need a search of `/proc` for each lock.
+But the daemon knows which thread has opened it, and that is the shell. So the record also has the opener, which takes the role of a requester that is gone. It uses bytes that earlier releases left zero, so their records stay valid.
+The case `exited_locker_and_restart` of the test below fails with the binary of `3aeb5b30`.
+
+If the opener is gone too, or was not a main thread, all processes with the file are still terminated. Sparing them could let the true holder write without its lock.
 
 ## Tests
 

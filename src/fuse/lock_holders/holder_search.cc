@@ -126,17 +126,21 @@ Result<bool> read_thread_files(const CallerThread& thread, const std::set<FileId
   return has_descriptors || has_mappings;
 }
 
-// A main thread that has exited shows no files, so the next thread is read then.
+// A main thread that has exited shows no files, so the next thread is read then. So is a thread with
+// a private descriptor table.
 Result<UsedFiles> read_used_files(const CallerThread& observer, ProcessIdentity process,
                                   const std::set<FileIdentity>& files) {
   ASSIGN_OR_RETURN(const std::vector<int> thread_ids,
                    list_numbered_entries(fmt::format("{}/{}/task", get_proc_directory(), process.id)));
   UsedFiles used;
+  std::optional<int> running_id;
   for (const int thread_id : thread_ids) {
+    if (running_id && syscall(SYS_kcmp, *running_id, thread_id, KCMP_FILES, 0, 0) <= 0) continue;
+    const CallerThread thread = observer.get_other_thread(thread_id, IdNamespace::kDaemon);
     const Result<bool> is_running =
-        read_thread_files(observer.get_other_thread(thread_id, IdNamespace::kDaemon), files, used);
+        running_id ? read_open_files(thread, files, used) : read_thread_files(thread, files, used);
     RETURN_IF_ERROR(ignore_hidden_process(is_running.status()));
-    if (is_running.value_or(false)) break;
+    if (!running_id && is_running.value_or(false)) running_id = thread_id;
   }
   if (!used.open_files.empty() || !used.mapped_files.empty())
     RETURN_IF_ERROR(verify_identity(observer, process));
@@ -196,6 +200,12 @@ class ProcessTree {
 
 bool is_locker(ProcessIdentity process, const LockHolder& lock) {
   return process.id == lock.process_id && process.start_time <= lock.grant_time;
+}
+
+// As the shell in `exec 9>lock; flock 9`, the opener can keep a lock whose requester has exited.
+bool is_opener(ProcessIdentity process, const LockHolder& lock) {
+  return process.id == lock.opener_id &&
+         process.start_time <= lock.grant_time - 1ms * lock.open_age_milliseconds;
 }
 
 // A process that has the file of a lock.
@@ -258,8 +268,8 @@ Result<bool> shares_description(ThreadDescriptor descriptor, std::vector<ThreadD
   return false;
 }
 
-// A dead mount does not identify a description, so the descriptors of `locker`, which may be null, stand for
-// that of the lock.
+// A dead mount does not identify a description, so the descriptors of `locker` stand for that of the lock.
+// That is its requester, or else its opener, or null.
 Ownership classify_user_of_dead_mount(const ProcessTree& tree, const FileUser& user, const FileUser* locker,
                                       const SearchedLock& lock) {
   const ProcessIdentity process = user.process.identity;
@@ -283,8 +293,12 @@ void add_lock_result(const ProcessTree& tree, uint64_t key, const SearchedLock& 
   const uint64_t superblock_id = read_superblock_id(lock.holder.file.device);
   const bool is_mount_known = superblock_id != 0 && lock.holder.superblock_id != 0;
   if (is_mount_known && superblock_id != lock.holder.superblock_id) return;
-  const auto locker = std::ranges::find_if(
-      users, [&](const FileUser& user) { return is_locker(user.process.identity, lock.holder); });
+  const auto find_user = [&](auto has_role) {
+    return std::ranges::find_if(
+        users, [&](const FileUser& user) { return has_role(user.process.identity, lock.holder); });
+  };
+  auto locker = find_user(is_locker);
+  if (locker == users.end()) locker = find_user(is_opener);
   const auto has_file_number = [&](ThreadDescriptor descriptor) -> Result<bool> {
     ASSIGN_OR_RETURN(const uint64_t number, numbers.get_file_number(descriptor));
     return number == lock.file_number;
@@ -316,17 +330,42 @@ void add_lock_result(const ProcessTree& tree, uint64_t key, const SearchedLock& 
   }
 }
 
+// Returns true if a socket of `process` has an unread message with descriptors. Needs Linux 5.6.
+bool has_unread_descriptors(const CallerThread& observer, ProcessIdentity process) {
+  const CallerThread thread = observer.get_other_thread(process.id, IdNamespace::kDaemon);
+  const auto has_message = [&](int descriptor) {
+    std::error_code error;
+    const std::string link_path = thread.get_file_path(fmt::format("fd/{}", descriptor));
+    if (!std::filesystem::read_symlink(link_path, error).string().starts_with("socket:")) return false;
+    const std::string text = thread.read_file(fmt::format("fdinfo/{}", descriptor)).value_or("");
+    return find_labelled_number(text, "scm_fds:").value_or(0) > 0;
+  };
+  return std::ranges::any_of(list_numbered_entries(thread.get_file_path("fd")).value_or(std::vector<int>()),
+                             has_message);
+}
+
 // A socket message or an io_uring instance can keep a lock without a descriptor in /proc. A running mount has
-// not seen its release, so the process that has requested it stands for the holder.
-void add_hidden_holder(const ProcessTree& tree, uint64_t key, const SearchedLock& lock,
-                       HolderSearchResult& result) {
-  const auto record = tree.get_records().find(lock.holder.process_id);
-  if (!lock.file_number || result.locks.contains(key) || record == tree.get_records().end() ||
-      !is_locker(record->second.identity, lock.holder))
+// not seen its release, so the process that has requested it stands for the holder. Without that evidence, or
+// for the opener, the process must have such a message.
+void add_hidden_holder(const CallerThread& observer, const ProcessTree& tree, uint64_t key,
+                       const SearchedLock& lock, HolderSearchResult& result) {
+  const LockHolder& holder = lock.holder;
+  if (result.locks.contains(key)) return;
+  // The kernel frees the superblock of a dead mount after its last close.
+  if (!lock.file_number && (holder.is_process_lock != 0 || holder.superblock_id == 0 ||
+                            read_superblock_id(holder.file.device) != holder.superblock_id))
     return;
-  const FoundProcess locker{record->second.identity, record->second.name,
-                            fmt::format("inode {}", lock.holder.file.inode)};
-  result.locks[key] = {.first_holder = locker, .targets = tree.list_subtree(locker), .is_certain = false};
+  for (const uint32_t process_id : {holder.process_id, holder.opener_id}) {
+    const auto record = tree.get_records().find(process_id);
+    if (record == tree.get_records().end()) continue;
+    const ProcessIdentity identity = record->second.identity;
+    if (!is_locker(identity, holder) && !is_opener(identity, holder)) continue;
+    if (!(lock.file_number && is_locker(identity, holder)) && !has_unread_descriptors(observer, identity))
+      continue;
+    const FoundProcess process{identity, record->second.name, fmt::format("inode {}", holder.file.inode)};
+    result.locks[key] = {.first_holder = process, .targets = tree.list_subtree(process), .is_certain = false};
+    return;
+  }
 }
 
 Result<HolderSearchResult> search_processes(const CallerThread& observer,
@@ -364,7 +403,7 @@ Result<HolderSearchResult> search_processes(const CallerThread& observer,
     for (const uint64_t key : keys_by_file.at(file))
       add_lock_result(tree, key, locks.at(key), users, numbers, result);
   }
-  for (const auto& [key, lock] : locks) add_hidden_holder(tree, key, lock, result);
+  for (const auto& [key, lock] : locks) add_hidden_holder(observer, tree, key, lock, result);
   for (const FoundProcess& process : signalled_processes)
     std::ranges::move(tree.list_subtree(process), std::back_inserter(result.survivors));
   return result;

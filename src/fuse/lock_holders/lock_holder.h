@@ -9,11 +9,16 @@ struct LockHolder {
   FileIdentity file;
   // The result of read_superblock_id for file.device while the lock was granted.
   uint64_t superblock_id = 0;
-  // The process that has requested the lock, and a time of CLOCK_BOOTTIME at which it was running.
-  uint64_t process_id = 0;
+  // The process that has requested the lock.
+  uint32_t process_id = 0;
+  // The thread that has opened the locked open file description. 0 for a POSIX lock, and up to release 0.5.0.
+  uint32_t opener_id = 0;
+  // A time of CLOCK_BOOTTIME at which the requester was running.
   TimePoint grant_time;
   // 1 for a POSIX lock. Any process with a descriptor or a mapping of the file may share another lock.
-  uint64_t is_process_lock = 0;
+  uint32_t is_process_lock = 0;
+  // The time from that open to grant_time.
+  uint32_t open_age_milliseconds = 0;
 };
 
 }  // namespace gyrefs::fuse

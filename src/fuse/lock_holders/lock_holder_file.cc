@@ -22,7 +22,12 @@ static_assert(sizeof(LockHolder) == 48 && std::has_unique_object_representations
 
 // The slot of the files "holders-*", which release 0.1.0 writes.
 struct FormerLockHolder {
-  explicit operator LockHolder() const { return {file, 0, process_id, grant_time, is_process_lock}; }
+  explicit operator LockHolder() const {
+    return {.file = file,
+            .process_id = static_cast<uint32_t>(process_id),
+            .grant_time = grant_time,
+            .is_process_lock = is_process_lock};
+  }
 
   FileIdentity file;
   uint64_t process_id = 0;

@@ -70,11 +70,17 @@ bool LockHolderTable::adopt_holder(const LockHolder& holder) {
 Status LockHolderTable::add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner,
                                    const token::FileLock& lock) {
   if (entries_.contains(owner->id)) return {};
-  const LockHolder holder{.file = identify_file(request.inode),
-                          .superblock_id = superblock_id_,
-                          .process_id = request.get_argument<fuse_lk_in>().lk.pid,
-                          .grant_time = get_slewed_boot_time(),
-                          .is_process_lock = owner->scope == LockScope::kProcess ? 1U : 0U};
+  LockHolder holder{.file = identify_file(request.inode),
+                    .superblock_id = superblock_id_,
+                    .process_id = request.get_argument<fuse_lk_in>().lk.pid,
+                    .grant_time = get_slewed_boot_time(),
+                    .is_process_lock = owner->scope == LockScope::kProcess ? 1U : 0U};
+  const OpenFileTable::OpenFile* const file = files_.find_file(request.get_argument<fuse_lk_in>().fh);
+  if (file != nullptr && holder.is_process_lock == 0 &&
+      (holder.grant_time - file->open_time) / 1ms <= UINT32_MAX) {
+    holder.opener_id = file->opener_id;
+    holder.open_age_milliseconds = (holder.grant_time - file->open_time) / 1ms;
+  }
   const Result<size_t> slot_index = file_.add_holder(holder);
   if (!slot_index.ok()) {
     return calls_.refuse_call(request, ENOLCK,

@@ -16,6 +16,12 @@ from lost_locks_support import (HIDE_STATEMENT, LOCK_STATEMENTS, MAP_STATEMENT, 
                                 OPEN_STATEMENT, Interpreter, drop_locks_of_first_node, find_holder_file)
 
 TIMEOUT_SECONDS = 2
+INHERITED_LOCK_STATEMENT = "subprocess.check_call(['flock', str(lock)], pass_fds=[lock])"
+# Only a thread with a private descriptor table keeps the open file description.
+PRIVATE_TABLE_STATEMENT = (
+    "import ctypes, signal, threading; CLONE_FILES = 0x400; is_private = threading.Event(); "
+    "threading.Thread(target=lambda: [ctypes.CDLL(None).unshare(CLONE_FILES), is_private.set(), "
+    "signal.pause()], daemon=True).start(); is_private.wait(); os.close(lock)")
 # The first child prints the id of its own child. Neither has the locked descriptor.
 START_DESCENDANTS_STATEMENT = (
     "child = subprocess.Popen(['sh', '-c', 'sleep 600 & echo $!; wait'], stdout=subprocess.PIPE, "
@@ -99,8 +105,9 @@ def test_only_the_holder_and_its_descendants_are_terminated(cluster, fault, fami
 
 @pytest.mark.parametrize(("fault", "lock_statement", "reader_statement"), [
     ("expulsion", LOCK_STATEMENTS["flock"], MAP_STATEMENT), ("expulsion", LOCK_STATEMENTS["ofd"], "pass"),
-    ("expulsion", "subprocess.check_call(['flock', str(lock)], pass_fds=[lock])", "pass"),
-    ("kill", LOCK_STATEMENTS["flock"], "pass")], ids=["mapping", "ofd", "exited_locker", "restart"])
+    ("expulsion", INHERITED_LOCK_STATEMENT, "pass"),
+    ("kill", LOCK_STATEMENTS["flock"], "pass"), ("kill", INHERITED_LOCK_STATEMENT, "pass")],
+    ids=["mapping", "ofd", "exited_locker", "restart", "exited_locker_and_restart"])
 def test_reader_of_the_locked_file_is_not_terminated(cluster, fault, lock_statement, reader_statement):
     with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as reader:
         holder.run_statements(OPEN_STATEMENT, lock_statement)
@@ -141,6 +148,19 @@ def test_locker_without_a_visible_descriptor_is_terminated(cluster):
     with Interpreter(cluster.mounts[0]) as holder:
         holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"], HIDE_STATEMENT)
         drop_locks_of_first_node(cluster, "expulsion")
+        assert holder.process.wait(60) == -signal.SIGTERM
+    wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
+
+
+@pytest.mark.parametrize(("fault", "lock_statement", "hide_statement"), [
+    ("expulsion", INHERITED_LOCK_STATEMENT, HIDE_STATEMENT),
+    ("kill", INHERITED_LOCK_STATEMENT, HIDE_STATEMENT), ("kill", LOCK_STATEMENTS["flock"], HIDE_STATEMENT),
+    ("kill", LOCK_STATEMENTS["flock"], PRIVATE_TABLE_STATEMENT)],
+    ids=["exited_locker", "exited_locker_and_restart", "restart", "private_table"])
+def test_hidden_holder_is_terminated(cluster, fault, lock_statement, hide_statement):
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, lock_statement, hide_statement)
+        drop_locks_of_first_node(cluster, fault)
         assert holder.process.wait(60) == -signal.SIGTERM
     wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
 

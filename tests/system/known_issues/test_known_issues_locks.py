@@ -12,7 +12,6 @@ from fault_support import SHORT_LEASE
 from harness import MIB, open_descriptor, run_gyrefs, wait_until
 from known_issue_support import is_successful, mark_known_issue
 from lock_owners_support import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
-from lost_locks_support import HIDE_STATEMENT, OPEN_STATEMENT, Interpreter, drop_locks_of_first_node
 from system_calls import get_cached_size
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -87,30 +86,6 @@ def test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_w
             fcntl.lockf(contender, fcntl.LOCK_UN, 1)
             process.run_statements("first_waiter.join()")
             wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)
-
-
-@mark_known_issue("a dead mount does not show which open file description has a flock lock", strict=True)
-def test_timeout_of_an_inherited_lock_terminates_no_reader_after_a_restart(make_cluster):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lost_lock_timeout="2s")
-    with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as reader:
-        holder.run_statements(OPEN_STATEMENT, "subprocess.check_call(['flock', str(lock)], pass_fds=[lock])")
-        reader.run_statements("os.open(f'{root}/lock', os.O_RDONLY)")
-        drop_locks_of_first_node(cluster, "kill")
-        holder.process.wait(60)
-        # The mount serves again once every signalled process has exited.
-        wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
-    assert reader.process.returncode == 0
-
-
-@mark_known_issue("/proc does not show who has a descriptor in a socket message", strict=True)
-def test_timeout_ends_a_hidden_lock_whose_requester_has_exited(make_cluster):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lost_lock_timeout="1s")
-    with Interpreter(cluster.mounts[0]) as holder:
-        holder.run_statements(OPEN_STATEMENT, "subprocess.check_call(['flock', str(lock)], pass_fds=[lock])",
-                              HIDE_STATEMENT)
-        drop_locks_of_first_node(cluster, "expulsion")
-        time.sleep(5)
-        assert is_successful(os.mkdir, cluster.mounts[0] / "directory")
 
 
 @mark_known_issue("a new lock server does not know the locks of a lapsed node", strict=True)
