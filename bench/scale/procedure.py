@@ -88,7 +88,7 @@ class Procedure:
             self.start_recorder("1ms").wait()
             # This makes the node their metanode.
             for path in (machine.mount / "record").iterdir():
-                os.utime(path)
+                path.chmod(path.stat().st_mode)
         self.wait_at_barrier("created_recorded_files")
         self.log_event("cpu", **machine.get_cpu_seconds())
         recorder = self.start_recorder("1h")

@@ -1,5 +1,7 @@
 #include "fs/client/metanode_client.h"
 
+#include "fs/snapshot/snapshot_gate.h"
+
 namespace gyrefs::fs {
 
 Task<> yield_metanode_role(const NodeContext& context, TimePoint failure_time) {
@@ -23,6 +25,18 @@ Task<Status> request_writer_recall(const NodeContext& context, CachedInode& inod
   co_return (
       co_await call_metanode<proto::MetanodeAcknowledgement>(context, inode, proto::WriterRecallRequest()))
       .status();
+}
+
+Task<Result<proto::Inode>> request_time_update(const NodeContext& context, CachedInode& inode,
+                                               proto::UpdateTimesRequest request) {
+  const SnapshotGate::Pass pass = co_await context.snapshot_gate.acquire_pass();
+  // Without a lease, a delayed attempt cannot take effect after the call has returned.
+  const RequestLeases::Request pending_request(context.request_leases, co_await GetCallDeadline());
+  request.set_request_id(pending_request.get_id());
+  auto reply = co_await call_metanode<proto::GetInodeReply>(context, inode, std::move(request));
+  if (has_error(reply, ClusterError::kRequestExpired)) co_return make_error(EIO, "the operation timed out");
+  if (!reply.ok()) co_return reply.status();
+  co_return std::move(*reply->mutable_inode());
 }
 
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,

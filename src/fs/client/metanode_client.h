@@ -82,6 +82,11 @@ Task<Result<Reply>> send_leased_change(const NodeContext& context, CachedInode& 
 // Returns once the next query of the size of `inode` will ask every holder of a write token.
 Task<Status> request_writer_recall(const NodeContext& context, CachedInode& inode);
 
+// Has the metanode execute `request`, unless the call fails first. The caller holds no pin or pass. An
+// attempt can be repeated, because it only advances times.
+Task<Result<proto::Inode>> request_time_update(const NodeContext& context, CachedInode& inode,
+                                               proto::UpdateTimesRequest request);
+
 // Applies the `records` of `writer` at the metanode, exactly once, or frees their extents if the inode is
 // deleted. The metanode salvages an unreadable inode, so only a failover or further damage makes it retry.
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,

@@ -6,7 +6,11 @@
 
 namespace gyrefs::fs {
 
-// Changes attributes, the size included, and extended attributes, by becoming the inode's metanode.
+// Stores the size and the times of `changes` in `record`. Starts no generation.
+void apply_size_and_times(proto::Inode& record, const AttributeChanges& changes, FileTime now);
+
+// Changes attributes, the size included, and extended attributes, by becoming the inode's metanode. It leaves
+// a call that only sets the times of a regular file to the current time to the TimeUpdater of the metanode.
 class AttributeEditor {
  public:
   AttributeEditor(const NodeContext& context, InodeCache& inodes, InodeOwner& owner, Flusher& flusher,
@@ -27,9 +31,13 @@ class AttributeEditor {
  private:
   // Returns true if the file has become shorter.
   Task<Result<bool>> commit_attributes(InodeId id, AttributeChanges changes, Credentials caller);
-  // One attempt of commit_attributes, and one of set_extended_attribute.
+  // Fails with kConflict, and changes nothing, if the call would change more than the times.
+  Task<Status> try_to_update_times(InodeId id, const AttributeChanges& changes, const Credentials& caller);
+  // One attempt of commit_attributes, and one of set_extended_attribute. With `requires_new_size`, it fails
+  // with kConflict, and changes nothing, if the file already has the size of `changes`.
   Task<Result<bool>> try_commit_attributes(InodeId id, const AttributeChanges& changes,
-                                           const Credentials& caller, GrowthReservation& growth);
+                                           const Credentials& caller, GrowthReservation& growth,
+                                           bool requires_new_size);
   Task<Status> try_set_extended_attribute(InodeId id, const std::string& name,
                                           const std::optional<std::string>& value, ExtendedAttributeMode mode,
                                           const Credentials& caller, GrowthReservation& growth);

@@ -19,6 +19,8 @@ class SizeResolver {
   // Returns the record at one moment during the call, once its size is announced. Its allocated bytes are an
   // estimate, but 0 only without data.
   Task<Result<proto::Inode>> resolve_record(InodeId id, Incarnation caller);
+  // The same without the announcement, so the caller must not show the record.
+  Task<Result<proto::Inode>> query_record(InodeId id);
   Task<Result<proto::ReportWritesReply>> accept_report(const proto::ReportWritesRequest& request,
                                                        Incarnation caller);
   // Returns once no other node can extend the file without an announcement to `caller`.

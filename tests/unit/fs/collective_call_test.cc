@@ -40,6 +40,12 @@ class CollectiveCallTest : public FileSystemFixture {
     return fs.report_stalled_change(file.inode);
   }
 
+  static RankCall make_attribute_call(AttributeChanges changes) {
+    return [changes](FileSystem& fs, FileHandle file, uint64_t) -> Task<Status> {
+      co_return (co_await fs.set_attributes(file.inode, changes)).status();
+    };
+  }
+
   void start_call(uint64_t rank, const RankCall& call) {
     TestNode& node = nodes_[rank % kNodeCount];
     results_.push_back(node.start(
@@ -98,6 +104,25 @@ TEST_F(CollectiveCallTest, StallReportsThatStartInTurnShareTheirNotices) {
   }
   measure_frames_per_call();
   EXPECT_LE(simulator_.get_counter_total("stall_broadcast_count"), 1s / ReportBatcher::kMinInterval + 2);
+}
+
+TEST_F(CollectiveCallTest, TruncationsToOneSizeCostLinearMessages) {
+  for (const uint64_t size : {kMiB, kMiB, uint64_t{0}, uint64_t{0}}) {
+    start_calls(2 * kNodeCount, make_attribute_call({.size = size}));
+    EXPECT_LE(measure_frames_per_call(), 50) << size;
+    for (KernelSizes& kernel : kernels_) EXPECT_EQ(kernel.get_version(inode_).size, size);
+  }
+}
+
+TEST_F(CollectiveCallTest, TruncationsAcrossAnOutageCostLinearMessages) {
+  start_calls_during_outage(2 * kNodeCount, make_attribute_call({.size = kMiB}));
+  EXPECT_LE(measure_frames_per_call(), 200);
+}
+
+TEST_F(CollectiveCallTest, UpdatesOfTheTimesCostLinearMessages) {
+  start_calls(2 * kNodeCount, make_attribute_call({.access_time = AttributeChanges::kCurrentTime,
+                                                   .modification_time = AttributeChanges::kCurrentTime}));
+  EXPECT_LE(measure_frames_per_call(), 50);
 }
 
 // The first node is the coordinator of the reports.

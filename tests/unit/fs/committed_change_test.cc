@@ -71,6 +71,11 @@ TEST_F(CommittedChangeTest, TruncationOfDeletedFileSucceeds) {
   EXPECT_EQ(attributes->link_count, 0);
 }
 
+TEST_F(CommittedChangeTest, TruncationOfDeletedFileToItsSizeSucceeds) {
+  EXPECT_OK(change_deleted_file({.size = 0}));
+  EXPECT_EQ(simulator_.get_counter_total("time_update_count"), 1);
+}
+
 TEST_F(CommittedChangeTest, AppliedChownNeedsNoQuotaCredit) {
   ASSERT_OK(remover_.run(
       [](FileSystem& fs) { return set_hard_limits(fs, {AccountKind::kUser, 7}, {.inode_count = 1}); }));

@@ -229,6 +229,7 @@ TEST_F(LapseTest, ReplayedExtensionIsAnnouncedBeforeItReturns) {
     ASSERT_OK(watcher->run([&](FileSystem& fs) { return fs.open(inode_); }));
   }
   // The node keeps the write token of the range that it extends the file over.
+  ASSERT_OK(node_.truncate_file(inode_, 4));
   ASSERT_OK(node_.truncate_file(inode_, 5));
   ASSERT_OK(metanode_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.mode = 0666}); }));
   ASSERT_OK(node_.run(make_write(5, "+")));
