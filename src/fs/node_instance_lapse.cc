@@ -1,5 +1,6 @@
 // The methods of NodeInstance that continue the work of a lapsed incarnation.
 
+#include "fs/client/metanode_client.h"
 #include "fs/node_instance.h"
 #include "runtime/combinators.h"
 
@@ -62,8 +63,15 @@ Task<bool> NodeInstance::inherit_claim(SessionState::Claim claim) {
   co_return new_claim.ok() || claim.claim.expired();
 }
 
-Task<Status> NodeInstance::publish_applied_change(const OpenFile& file) {
+Task<Status> NodeInstance::publish_applied_change(const OpenFile& file, bool has_write_record) {
   if (!GYREFS_GUARD(applied_change_publication)) co_return Status();
+  // The time in a write record may be below one that a stat has shown, and the lapse may have interrupted
+  // SizePublisher::publish_time. The metanode has chosen the time of an append.
+  if (has_write_record && GYREFS_GUARD(applied_change_time)) {
+    proto::UpdateTimesRequest request;
+    request.set_follows_applied_change(true);
+    CO_RETURN_IF_ERROR(co_await request_time_update(context_, *file.inode, std::move(request)));
+  }
   CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await metadata_.get_attributes(file.inode->id));
   const SizeVersion version{attributes.generation, attributes.size};
   CO_RETURN_IF_ERROR(co_await publisher_.publish_size(file.inode, version));

@@ -55,7 +55,15 @@ Task<Status> TimeUpdater::commit_batch(InodeId id, const Batcher<Update, InodeId
       updates[index]->reply = status;
       continue;
     }
-    apply_size_and_times(inode.record, parse_time_update(request), now);
+    if (!request.follows_applied_change()) {
+      apply_size_and_times(inode.record, parse_time_update(request), now);
+    } else if (inode.record.has_explicit_time()) {
+      // The change has cleared this flag, so a later utimes has set it.
+      continue;
+    } else {
+      record_modification(inode.record, now);
+      change.kind = ChangeKind::kCommitted;
+    }
     change.update(inode);
   }
   const Status status = change.updated_inodes.empty() ? Status() : co_await owner_.apply(std::move(change));
@@ -76,6 +84,7 @@ Task<Status> TimeUpdater::check_update(const LockedInode& inode, const proto::In
                                        const proto::UpdateTimesRequest& request) {
   const proto::Inode& record = inode.record;
   const Status conflict = make_error(ClusterError::kConflict);
+  if (request.follows_applied_change()) co_return Status();
   if (!S_ISREG(record.mode())) co_return conflict;
   if (request.has_size()) {
     if (queried.size() != request.size() || record.size() != request.size() ||

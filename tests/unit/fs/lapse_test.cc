@@ -244,6 +244,37 @@ TEST_F(LapseTest, ReplayedExtensionIsAnnouncedBeforeItReturns) {
   for (TestNode* watcher : {&observer_, &node_}) watcher->get_node().set_kernel_cache_listener(nullptr);
 }
 
+TEST_F(LapseTest, ReplayedWriteOfASlowClockAdvancesTheTimes) {
+  const auto get_attributes = [&](FileSystem& fs) { return fs.get_attributes(inode_); };
+  node_.get_process().set_wall_clock_offset(-800ms);
+  ASSERT_OK(node_.run(make_write(0, "F")));
+  ASSERT_OK(observer_.run(get_attributes));
+  observer_.write(inode_, kMiB, "x");
+  const Attributes previous = observer_.run(get_attributes).value();
+  hold_replies();
+  network_.partition(node_.get_host(), metanode_.get_host());
+  const auto write = node_.start(make_write(0, "G"));
+  wait_for_recovery();
+  end_isolation();
+  EXPECT_OK(wait_for_result(write));
+  EXPECT_EQ(get_counter("probe_change_applied_before_lapse"), 1);
+  EXPECT_GT(observer_.run(get_attributes).value().modification_time, previous.modification_time);
+}
+
+TEST_F(LapseTest, ReplayedWriteKeepsALaterExplicitTime) {
+  ASSERT_OK(node_.run(make_write(0, "F")));
+  hold_replies();
+  const auto write = node_.start(make_write(0, "G"));
+  wait_for_recovery();
+  ASSERT_OK(
+      observer_.run([&](FileSystem& fs) { return fs.set_attributes(inode_, {.modification_time = 7}); }));
+  end_isolation();
+  EXPECT_OK(wait_for_result(write));
+  EXPECT_EQ(get_counter("probe_change_applied_before_lapse"), 1);
+  EXPECT_EQ(
+      observer_.run([&](FileSystem& fs) { return fs.get_attributes(inode_); }).value().modification_time, 7);
+}
+
 TEST_F(LapseTest, RepeatedRenameOfADirectoryNeedsANewPermit) {
   const auto directory =
       node_.run([](FileSystem& fs) { return fs.create(kRootInode, "old", {.mode = S_IFDIR}); });
