@@ -13,7 +13,7 @@ enum class TokenKind : uint8_t {
   kWriter,      // Read only: the node may have the file open for writing. See fs::claim_file.
   kExecutor,    // Read only: the node may be executing the file.
   kLocation,    // The kernel has an entry for the directory. See fs::DirectoryWatches.
-  kData,        // Byte ranges of a file. The only kind that uses ranges other than kWholeRange.
+  kData,        // Byte ranges of a file. Of a directory: the right to retry a change that has lost a race.
   kRename,      // Of kRootInode: moving a directory to another parent. Otherwise excludes an rmdir.
   kAttributes,  // Attributes that writes do not change, extended attributes and directory entries.
   kMetanode,    // Write only: the metanode role.

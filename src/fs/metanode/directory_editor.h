@@ -29,6 +29,8 @@ class DirectoryEditor {
                                                        const proto::DirectoryChangeRequest& request);
   Task<> reserve_metadata(Attempt& attempt);
   Task<Result<bool>> run_attempt(Attempt& attempt);
+  // Returns false if the attempt lacks an inode that its removal or rename affects.
+  Task<bool> require_named_inodes(Attempt& attempt);
   // Each fails with kConflict, and changes nothing, if it needs an inode or a token that the attempt
   // lacks.
   Task<Status> add_change(Attempt& attempt);

@@ -125,6 +125,27 @@ TEST_F(CollectiveCallTest, UpdatesOfTheTimesCostLinearMessages) {
   EXPECT_LE(measure_frames_per_call(), 50);
 }
 
+TEST_F(CollectiveCallTest, RenamesOntoOneNameTakeLinearAttempts) {
+  for (const bool has_directory_for_each_rank : {false, true}) {
+    std::vector<InodeId> directories(kNodeCount, kRootInode);
+    for (uint64_t rank = 0; rank < kNodeCount; ++rank) {
+      const std::string name = std::to_string(rank);
+      const auto create_inode = [&](uint32_t mode) {
+        return nodes_[rank].run(
+            [&](FileSystem& fs) { return fs.create(directories[rank], name, {.mode = mode}); });
+      };
+      if (has_directory_for_each_rank) directories[rank] = create_inode(S_IFDIR).value().inode;
+      ASSERT_OK(create_inode(S_IFREG));
+    }
+    const uint64_t initial_count = simulator_.get_counter_total("directory_attempt_count");
+    start_calls(kNodeCount, [directories](FileSystem& fs, FileHandle, uint64_t rank) {
+      return fs.rename(directories[rank], std::to_string(rank), kRootInode, "latest", RenameMode::kReplace);
+    });
+    EXPECT_LE(measure_frames_per_call(), 200);
+    EXPECT_LE(simulator_.get_counter_total("directory_attempt_count") - initial_count, 5 * kNodeCount);
+  }
+}
+
 // The first node is the coordinator of the reports.
 class StallReportTest : public CollectiveCallTest {
  protected:
