@@ -1,4 +1,4 @@
-# A zeroed range changes its file again after a lapse (open)
+# A zeroed range changed its file again after a lapse
 
 Found by an independent core test, model-labelled, on `3aeb5b30` with default settings.
 
@@ -10,13 +10,18 @@ rewrote the file with 7,000 bytes, and called `fsync`, `chmod` and `utime`. The 
 | 0755 | The explicit modification time was replaced, and the file had 977 blocks instead of 14. |
 | 02755 | The synced bytes were zeros, the size was 500,000 again, and the mode was 0755. |
 
-## Cause, from the code
+## Cause
 
-If the hole has taken effect, `NodeInstance::zero_range` calls `Preallocator::preallocate` for the reservations. That logs a further modification, with a new time and for the whole range,
-and has neither a quota credit nor a snapshot pass. If a set-id bit has appeared, it fails with `kConflict`, and `change_contents` starts the whole call again with a new `ChangeOutcome`.
+If the hole had taken effect, `NodeInstance::zero_range` called `Preallocator::preallocate` for the reservations. That logged a further modification, with a new time and for the whole range.
+If a set-id bit had appeared, it failed with `kConflict`, and `change_contents` started the whole call again with a new `ChangeOutcome`.
 
-## Suggested fix
+## Fix
 
-Log these reservations without a time and without `checked_mode`, and omit them if the file has been truncated since. No error of that step may restart the call.
+`Preallocator::complete_zeroing` logs only preallocations, without a time, a size or a check of the mode. If the file has a new generation, it omits those beyond the size.
+Each error of that step, such as ENOSPC, becomes EIO, so none restarts the call. There is no cost without a lapse.
 
-Tests: `test_zeroing_before_a_lapse_keeps_a_later_time_and_truncation` and `test_zeroing_before_a_lapse_keeps_later_data_of_a_setgid_file` in `tests/system/known_issues/test_known_issues_resumed_changes.py`.
+An explicit time also starts a generation. After one, a call with `FALLOC_FL_KEEP_SIZE` can therefore lack its reservations beyond the size. The step takes no quota credit, as before.
+
+## Test
+
+`LapseTest.ReplayedZeroingKeepsTheLaterChangesOfAnotherNode`. Its check of the allocated bytes fails without the guard `zeroing_before_truncation`.

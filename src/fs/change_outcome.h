@@ -47,7 +47,7 @@ struct ChangeOutcome : TaskContext {
   Incarnation incarnation = kNoIncarnation;
   InodeId inode = 0;
   uint64_t sequence = 0;
-  // As in proto::SenderState.
+  // As in proto::SenderState. For a hole, the generation of the file.
   uint64_t result = 0;
   std::vector<InodeId> moved_directories;
   // Of `inode`, directly after a change in the metadata log.

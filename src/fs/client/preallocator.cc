@@ -78,6 +78,27 @@ Task<Status> Preallocator::zero_range(InodeReference inode, Range range, uint64_
   co_return Status();
 }
 
+Task<Status> Preallocator::complete_zeroing(InodeReference inode, Range range, uint64_t generation) {
+  CO_ASSIGN_OR_RETURN(const auto map, co_await fetch_committed_map(context_, *inode, range, /*max_count=*/1));
+  if (map.generation() != generation && GYREFS_GUARD(zeroing_before_truncation)) {
+    // A later truncation frees the preallocations beyond its size.
+    CO_ASSIGN_OR_RETURN(const uint64_t size, co_await fetch_exact_size(context_, *inode));
+    range.end = std::clamp(size, range.begin, range.end);
+  }
+  uint64_t byte_count = 0;
+  for (Range remainder = range; !remainder.is_empty();) {
+    CO_ASSIGN_OR_RETURN(const auto allocation, co_await fetch_allocation(context_, *inode, remainder));
+    remainder.begin = allocation.end();
+    for (const proto::FileMapping& hole : allocation.unallocated_ranges()) byte_count += hole.length();
+  }
+  if (byte_count == 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(const space::Extent extent, co_await context_.extents.preallocate(byte_count));
+  UnusedExtents unused{extent};
+  const Status status = co_await run_steps(inode, range, unused);
+  context_.extents.discard(unused);
+  co_return status;
+}
+
 Task<> Preallocator::wait_for_replacements() {
   const auto replacements = replacements_;
   for (const std::shared_ptr<Event>& finished : replacements) co_await finished->wait();

@@ -20,6 +20,9 @@ class Preallocator {
                            CheckedMode checked_mode);
   // Like FileWriter::punch_hole, but leaves `range` preallocated.
   Task<Status> zero_range(InodeReference inode, Range range, uint64_t minimum_size, CheckedMode checked_mode);
+  // Preallocates the holes of `range` after a lapse, which may have separated the two records of zero_range.
+  // Changes no data, size or time. `generation` is that of the file at the first record.
+  Task<Status> complete_zeroing(InodeReference inode, Range range, uint64_t generation);
   // Waits for the current zero_range calls that have reserved space, and have yet to free the old space.
   Task<> wait_for_replacements();
 

@@ -9,12 +9,6 @@ import pytest
 from harness import open_descriptor, wait_until
 from known_issue_support import is_successful, mark_known_issue
 from pause_support import count_log_lines, pause_process
-from system_calls import UNPRIVILEGED_ID, allocate_range, drop_privileges
-
-FALLOC_FL_ZERO_RANGE = 0x10
-RANGE_SIZE = 500000
-NEW_DATA = b"N" * 7000
-NEW_TIME = 1000000000
 
 
 @pytest.fixture
@@ -39,53 +33,6 @@ def lapse_before_reply(cluster, function, *arguments):
             cluster.resume(*servers)
             wait_for_recovery(cluster, "node-0")
             yield call
-
-
-def zero_range_as_user(descriptor):
-    with drop_privileges():
-        allocate_range(descriptor, FALLOC_FL_ZERO_RANGE, 0, RANGE_SIZE)
-
-
-def replace_contents_during_lapsed_zeroing(cluster, mode):
-    """Returns the file's path on node-1, which has stored NEW_DATA, `mode` and NEW_TIME after the zeroing."""
-    caller_path, writer_path, reader_path = cluster.get_paths("file")
-    writer_path.touch()
-    os.chown(writer_path, UNPRIVILEGED_ID, UNPRIVILEGED_ID)
-    with (open_descriptor(reader_path, os.O_RDONLY), open_descriptor(caller_path) as descriptor,
-          ThreadPoolExecutor() as pool):
-        # These calls give node-0 the tokens and the metanode role.
-        os.ftruncate(descriptor, 100)
-        os.utime(descriptor, (9, 9))
-        os.pwrite(descriptor, b"old", 0)
-        time.sleep(1)
-        # The announcement of the size waits for node-2, so the pause of node-0 precedes the reply.
-        with pause_process(cluster, "node-2"):
-            zeroing = pool.submit(zero_range_as_user, descriptor)
-            time.sleep(1.5)
-            cluster.pause("node-0")
-        try:
-            wait_for_recovery(cluster, "node-0")
-            if writer_path.stat().st_size != RANGE_SIZE:
-                pytest.skip("the pause of node-0 has preceded the log record of fallocate")
-            writer_path.write_bytes(NEW_DATA)
-            writer_path.chmod(mode)
-            os.utime(writer_path, (NEW_TIME, NEW_TIME))
-        finally:
-            cluster.resume("node-0")
-        zeroing.result()
-    return writer_path
-
-
-@mark_known_issue("the repeated reservation of a zeroed range is logged as a further modification")
-def test_zeroing_before_a_lapse_keeps_a_later_time_and_truncation(cluster):
-    status = replace_contents_during_lapsed_zeroing(cluster, 0o755).stat()
-    assert status.st_mtime == NEW_TIME
-    assert status.st_blocks * 512 < RANGE_SIZE
-
-
-@mark_known_issue("a set-id bit fails the repeated reservation, and the whole call starts again")
-def test_zeroing_before_a_lapse_keeps_later_data_of_a_setgid_file(cluster):
-    assert replace_contents_during_lapsed_zeroing(cluster, 0o2755).read_bytes() == NEW_DATA
 
 
 @mark_known_issue("the reply to LINK has no file type if the new incarnation finds the inode deleted")

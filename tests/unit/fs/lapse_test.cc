@@ -488,6 +488,31 @@ TEST_F(LapseTest, ZeroingOfARangeOutlastsTwoLapses) {
   EXPECT_EQ(observer_.read_file(inode_), std::string("f\0\0st", 5));
 }
 
+TEST_F(LapseTest, ReplayedZeroingKeepsTheLaterChangesOfAnotherNode) {
+  const ChangeOutcome* outcome = nullptr;
+  const auto zeroing = node_.start([&outcome, file = file_](FileSystem& fs) -> Task<Status> {
+    outcome = co_await GetChangeOutcome();
+    co_return co_await fs.zero_range(file, {0, kMiB}, /*keep_size=*/false, S_IFREG | 0777);
+  });
+  while (outcome == nullptr || outcome->state == ChangeOutcome::State::kWithoutEffect)
+    simulator_.run_for(10us);
+  hold_replies();
+  wait_for_recovery();
+  ASSERT_OK(observer_.truncate_file(inode_, 0));
+  observer_.write(inode_, 0, "later");
+  const Result<Attributes> expected = observer_.run([&](FileSystem& fs) {
+    return fs.set_attributes(inode_, {.mode = S_ISGID | 0755, .modification_time = 7});
+  });
+  ASSERT_OK(expected);
+  end_isolation();
+  EXPECT_OK(wait_for_result(zeroing));
+  EXPECT_EQ(get_counter("probe_change_applied_before_lapse"), 1);
+  EXPECT_EQ(observer_.read_file(inode_), "later");
+  const Attributes current = observer_.run([&](FileSystem& fs) { return fs.get_attributes(inode_); }).value();
+  EXPECT_EQ(current.modification_time, 7);
+  EXPECT_EQ(current.allocated_bytes, expected->allocated_bytes);
+}
+
 TEST_F(LapseTest, JoinDelayAfterRepeatedPausesExpelsNoNode) {
   constexpr uint64_t kPauseCount = 8;
   for (uint64_t index = 0; index < kPauseCount; ++index) {
