@@ -50,7 +50,7 @@ struct ChangeOutcome : TaskContext {
   // As in proto::SenderState. For a hole, the generation of the file.
   uint64_t result = 0;
   std::vector<InodeId> moved_directories;
-  // Of `inode`, directly after a change in the metadata log.
+  // Of `inode`, directly after a change of its attributes. For a link, they have the type of its source.
   std::unique_ptr<Attributes> attributes;
   // The call has begun in an earlier incarnation, or during a lapse.
   bool follows_lapse = false;

@@ -51,9 +51,18 @@ Task<Result<Attributes>> DirectoryClient::link(InodeId inode, InodeId directory,
                                                Credentials caller) {
   proto::DirectoryChangeRequest request;
   request.mutable_link()->set_inode(inode);
-  CO_RETURN_IF_ERROR(co_await send_change(directory, std::move(name), std::move(request), std::move(caller)));
   proto::Inode last_record;
   last_record.set_mode(inodes_.get(inode)->type);
+  // After a lapse, the cache lacks the type, and the inode may be deleted.
+  if (ChangeOutcome* const outcome = co_await GetChangeOutcome();
+      outcome != nullptr && GYREFS_GUARD(linked_inode_type)) {
+    if (last_record.mode() == 0 && outcome->attributes != nullptr)
+      last_record.set_mode(outcome->attributes->mode);
+    if (last_record.mode() == 0 && !outcome->has_change_to_skip && !is_snapshot_inode(inode))
+      last_record.set_mode((co_await metadata_.get_mode(inodes_.get(inode))).value_or(0) & S_IFMT);
+    outcome->attributes = std::make_unique<Attributes>(make_attributes(inode, last_record));
+  }
+  CO_RETURN_IF_ERROR(co_await send_change(directory, std::move(name), std::move(request), std::move(caller)));
   co_return co_await get_result_attributes(inode, last_record);
 }
 

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import open_descriptor, wait_until
-from known_issue_support import is_successful, mark_known_issue
+from known_issue_support import mark_known_issue
 from pause_support import count_log_lines, pause_process
 
 
@@ -33,24 +33,6 @@ def lapse_before_reply(cluster, function, *arguments):
             cluster.resume(*servers)
             wait_for_recovery(cluster, "node-0")
             yield call
-
-
-@mark_known_issue("the reply to LINK has no file type if the new incarnation finds the inode deleted")
-def test_link_before_a_lapse_succeeds_after_the_removal_of_both_names(cluster):
-    linker_directory, owner_directory, _ = cluster.get_paths("directory")
-    owner_directory.mkdir()
-    os.mknod(owner_directory / "source")
-    time.sleep(1)
-    (linker_directory / "source").stat()
-    (linker_directory / "target").exists()
-    names = linker_directory / "source", linker_directory / "target"
-    with lapse_before_reply(cluster, is_successful, os.link, *names) as link:
-        if not (owner_directory / "target").exists():
-            pytest.skip("the pause of node-0 has preceded the commit of link")
-        (owner_directory / "target").unlink()
-        (owner_directory / "source").unlink()
-        time.sleep(1)
-    assert link.result()
 
 
 @mark_known_issue("the check after the resumption precedes the reply that moves the kernel's entry")

@@ -76,6 +76,24 @@ TEST_F(CommittedChangeTest, TruncationOfDeletedFileToItsSizeSucceeds) {
   EXPECT_EQ(simulator_.get_counter_total("time_update_count"), 1);
 }
 
+TEST_F(CommittedChangeTest, LinkOfDeletedFileReturnsItsType) {
+  const auto is_committed = std::make_shared<bool>();
+  const auto link = node_.start([=, inode = inode_](FileSystem& fs) -> Task<Result<Attributes>> {
+    Result<Attributes> attributes = co_await fs.link(inode, kRootInode, "link");
+    if (!std::exchange(*is_committed, true)) co_await Event().wait();
+    co_return attributes;
+  });
+  wait_until([&] { return *is_committed; });
+  begin_lapse();
+  remove_file("link");
+  remove_file("file");
+  ASSERT_TRUE(has_error(get_attributes(inode_), ESTALE));
+  end_lapse();
+  wait_until([&] { return link->has_value(); });
+  ASSERT_OK(link->value());
+  EXPECT_TRUE(S_ISREG(link->value()->mode));
+}
+
 TEST_F(CommittedChangeTest, AppliedChownNeedsNoQuotaCredit) {
   ASSERT_OK(remover_.run(
       [](FileSystem& fs) { return set_hard_limits(fs, {AccountKind::kUser, 7}, {.inode_count = 1}); }));
