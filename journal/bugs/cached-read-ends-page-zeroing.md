@@ -1,4 +1,4 @@
-# A cached read lets a hole punch zero a later remote write (open)
+# A cached read lets a hole punch zero a later remote write
 
 Found by an independent client test, model-labelled.
 
@@ -14,10 +14,14 @@ That happened in 3 of 3 runs, after 54 to 137 rounds. Two of those had a reader 
 This follows from the code. With `AUTO_INVAL_DATA`, each cached `read` sends a GETATTR with a handle, and holds no inode lock. `is_seek_getattr` takes it for an `lseek`, which does hold that lock.
 So `dispatch_request` calls `end_page_zeroing` while the `fallocate` is in progress. A READ then fills the page with the remote bytes, and the thread of `fallocate` zeroes them and leaves the page valid.
 
-## Suggested fix
+## Fix
 
-End the zeroing at a GETATTR only if its file has `FOPEN_DIRECT_IO`.
+With `allow_read_only_mappings`, no GETATTR ends the zeroing. It still ends when an agent gets the inode lock, or at the next request that holds it.
+
+## Cost
+
+With that setting, an `lseek(SEEK_END)` that takes the lock directly after the `fallocate` can wait for up to 2 s, if it needs the pin that the zeroing retains. This follows from the code.
 
 ## Test
 
-`test_cached_read_sees_a_remote_write_into_a_local_hole` is an expected failure. It depends on a race, and so can pass.
+`test_cached_read_sees_a_remote_write_into_a_local_hole` repeats the race for 15 s, and fails without the fix.
