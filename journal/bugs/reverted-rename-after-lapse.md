@@ -1,4 +1,4 @@
-# A directory has the wrong parent after its rename is reverted during a lapse (open)
+# A directory has the wrong parent after its rename is reverted during a lapse
 
 Found by an independent core test, model-labelled, on `3aeb5b30` with default settings.
 
@@ -12,8 +12,11 @@ That happened in 3 of 3 runs in which a third node had the directory open, and i
 `DirectoryTracker::renew_entry` finds that the location in the node table is the true one, and so does not wait for the kernel's rename lock. The repeated RENAME then succeeds,
 and both `EntryTracker::rename_entry` and the kernel move the entry. No notice follows, because the second rename has omitted the lapsed node.
 
-## Suggested fix
+## Fix
 
-If the incarnation has changed during a successful RENAME, call `start_update` for the moved directories after the reply, as is done after EIO.
+If the incarnation has changed during a successful RENAME, the agent looks up the moved directories again after the reply, as it does after EIO. If the node learns of its lapse only later, the check of all entries finds the moved one.
+That costs one lookup for each such rename.
 
-Test: `test_directory_has_its_true_parent_after_its_rename_is_reverted_during_a_lapse` in `tests/system/known_issues/test_known_issues_resumed_changes.py`.
+## Test
+
+`test_directory_has_its_true_parent_after_its_rename_is_reverted_during_a_lapse` fails without the fix. On a machine so slow that the pause precedes the commit, it checks the other order.
