@@ -1,4 +1,4 @@
-# A program that starts during a lapse is taken for overwritten (open)
+# A program that starts during a lapse is taken for overwritten
 
 Found by an independent client test, model-labelled.
 
@@ -15,10 +15,10 @@ This follows from the code. `open_file` adds the file with `is_executed`, and `r
 If the incarnation ends in between, `FileReopener::record_refresh` compares the true content time with the unset one. `has_unclaimed_program` then fails the page READs of that node id,
 which the running instances of the program share.
 
-## Suggested fix
+## Fix
 
-Make `content_time` optional, and omit the comparison while it is unset.
+The refresh compares the content time only once the open has stored it. Until then the program has not started, so any contents are right. A writer that has the file open still fails the start. The fix costs nothing.
 
 ## Test
 
-`test_programs_that_start_during_a_lapse_succeed` is an expected failure. It depends on a race, and so can pass.
+`test_program_that_starts_during_a_lapse_succeeds` holds one `execve` before its OPEN with fanotify, and pauses the metanode. It fails without the fix. A first version with twelve looping processes did not.

@@ -282,7 +282,9 @@ void FileReopener::record_refresh(OpenFileTable::OpenFile& file, std::optional<f
                                   const Result<fs::FileClaim>& claim, const fs::Attributes& attributes) {
   const fs::FileHandle handle = new_handle.value_or(file.get_newest_handle());
   // A program does not continue with a file that has been or is being written.
-  if (file.is_executed && (!claim.ok() || attributes.content_time != file.content_time)) {
+  // An open that is still in progress has not stored its content time.
+  const bool has_changed = file.has_exact_size && attributes.content_time != file.content_time;
+  if (file.is_executed && (!claim.ok() || has_changed)) {
     context_.count_event("overwritten_program_count");
     file.can_be_reopened = false;
     file.handle.incarnation = kNoIncarnation;
