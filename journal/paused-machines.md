@@ -38,7 +38,7 @@ The flag `PVCLOCK_GUEST_STOPPED` is of no use to a process: the guest's kernel c
 | Void the lease at any gap | A step of 100 ms would stall the node for a renewal. |
 | Subtract the gaps found since the request, on the holder only | Chosen |
 | Read the real-time clock at every check | 84 and 157 us under emulation, against about 23 us for a whole cached read. It is read for at most 0.5% of the time instead, which leaves a window of 200 readings' duration after a pause that only it shows. |
-| `ptp_kvm` | Exact and cheaper, but it needs a module that the machine may not load, and could not be tested. It would be one more `ReferenceClock`. |
+| `ptp_kvm` | Exact and cheaper, but it needs a module that the machine may not load, and could not be tested. It would be one more `ReferenceClock`. A later check found no `/dev/ptp*` in the test guest either. It would add a clock that shows more pauses, and so does not affect a pause that no clock shows. |
 
 The cycle counter and the real-time clock are used only in a guest. On hardware, the counters of two CPUs can differ, and each migration of the thread would
 look like a pause.

@@ -12,7 +12,15 @@ Cause, from that log and the kernel's source: a fatal signal removes a request t
 detaches their mounts. So the window is the time for which RENAME2 is queued, and the daemon gets no request in which it could prevent the drop. By reading, the agent's plain
 `rename` has the same window.
 
-No fix was run. SIGKILL cannot be blocked. Without the exchange, each remote exchange of mount points would again show a temporary name, with no fault at all, and mounts below the
+SIGKILL cannot be blocked. Without the exchange, each remote exchange of mount points would again show a temporary name, with no fault at all, and mounts below the
 directories would stay exposed. A fix has to move two entries with mounts without a rename call.
+
+## An attempt that could not be verified
+
+A thread cannot be killed without its process. `journal/patches/rename-agent-thread.patch` (base `98ca0c32`) makes the agent that calls `rename` a thread of the daemon, with its own descriptor table and working directory.
+It passed 43 runs of the test and of two harder forms, which pause the daemon at each kill. But the program without the patch passed 15 runs of them too, on 7.3.0-fc-v892.
+A minimal FUSE server agreed: a process that was killed while its exchange was queued left the mount attached. So this build seems not to drop the entries.
+
+The patch was not merged, because nothing here shows that it helps, and `fs_test` does not link with it yet. It also delays the end of a killed daemon whose thread waits for a reply. Try it on a kernel that shows the bug.
 
 Test: `test_mounts_follow_remote_exchanges_while_agents_are_killed` is an expected failure. It failed in 4 of 5 runs.

@@ -22,6 +22,17 @@ A load from a mapped page runs no kernel code, and `sendfile` takes a valid page
 A further supervisor only moves the limit, because a frozen container or a signal to its whole cgroup includes it. One outside the container would need a second service, and the daemon's device.
 It was not built. Other nodes cannot wait for the node instead, because they cannot tell it from a dead machine.
 
+For `sendfile` and `splice` alone, a BPF program on `file_permission` could compare the time with the end of the lease. `filemap_splice_read` (`mm/filemap.c`) itself calls the file system only for a page that is not up to date.
+That needs BPF, which the test kernel refuses, so it was not built.
+
+## A preempted `splice` delays the size marker
+
+`filemap_splice_read` reads `i_size` twice: before it takes the pages, where it ends the call at the end of the file, and afterwards, where it computes the count. Neither read calls the file system, and an inode has one size.
+While a thread is between the two with a short page, any size above the old one gives it zeros, and any other size ends the copies of other threads without a request. So no value is right for both, and
+the supervisor cannot delay the other nodes, which take it for dead. Only a refusal before the call could fix this, which needs the same BPF program.
+
+The avoidable part of that delay was [the search for such threads](busy-ranks-delay-the-size-marker.md), which is now bounded.
+
 ## The size marker
 
 With `AT_STATX_DONT_SYNC`, `fuse_update_get_attr` returns the cached size without a request, so the daemon cannot hide the marker. Without the marker, copies would end at an old size, which is worse.
@@ -33,6 +44,13 @@ An unlocked append that has taken its offset from the marker leaves a position n
 
 The size may not rise under a thread that is preempted in `splice`, and the kernel moves an entry only under its rename locks. The alternatives are a wrong result, or the expulsion of a node
 for what one user does. [Waits without a timeout](../waits-without-timeout.md) has the options that were tried. One cause has ended: a thread that [polls with `sched_yield`](yielding-thread-stalls-announcement.md).
+
+| Further option | Why it is no fix |
+|---|---|
+| Limit the node's exemption from expulsion to the blocked file, or to some minutes | The appends to that file still fail until then. An expulsion lets them continue, but the supervisor waits for the same thread, so copies on that node end at the old size. It also ends the locks of all other users there. |
+| Let the append return, and raise the size later | The same short copies, in place of a clean error |
+| Give the starved thread a processor | The daemon changes no application. |
+| Refuse `splice` from the mount | An open flag cannot: on the affected kernels `FOPEN_DIRECT_IO` does not select the splice function. It needs BPF. |
 
 ## Refusals from cached permissions
 
@@ -66,3 +84,13 @@ A later review checked this against the source of Linux 6.12. No fix exists with
 | Can it refuse the watch, so that programs poll? | Only in `security_path_notify`, a hook of security modules. That would also end the local events, which work. |
 
 What remains is a new feature: each change is sent to each node that caches the directory, whose agent repeats the call under the lock of that directory.
+
+We tried that repetition with a minimal FUSE server on Linux 7.3, and `mknod` as the call:
+
+| State of the kernel | Result |
+|---|---|
+| It has not looked up the new name | `IN_CREATE` is raised. |
+| A program has looked up the name before the repetition | EEXIST, and no event |
+| The same, and the server answers the repetition's lookup with ENOENT | `IN_CREATE` is raised, but the kernel drops the entry. `/proc` shows an open descriptor of the file as deleted. |
+
+So the repetition either misses the event, or damages the entry of a file in use. It would have to delay each lookup of a new name until the agent has run, on every node that caches the directory, whether or not a watch exists.

@@ -25,7 +25,9 @@ from `splice` and `sendfile`, also with a pending SETATTR. We first took that fo
 
 That build was not available for the fix, and we did not find its source. So we emulated the suspected behaviour: `journal/patches/splice-cut-at-cached-size.patch` (base `8ff06373`) makes the test
 cut each `splice` and `sendfile` at the size from `statx(AT_STATX_DONT_SYNC)`. It gives the same wrong result of the same call at nearly the same rate.
-**The cut is therefore inferred, and the fix is verified only against that emulation.**
+**The fix is verified only against that emulation.**
+
+The cut was later confirmed on v892. A minimal FUSE server raised the size from 60 to 20,000 bytes during the READ, and `splice` returned 60 of the 4,096 requested bytes. `sendfile` returned all 4,096, because it repeats the splice in the kernel.
 
 ## Fix
 
