@@ -22,7 +22,7 @@ in one thread. `InvalidationBudget` omits this time, so the leader lets the writ
 
 ## Fix
 
-The descriptors only serve to spare a thread the wait of 20 to 50 ms, and all threads are waited for together. So the search [no longer reads many descriptors](many-threads-delay-the-splice-barrier.md#fix), and waits for their threads instead.
+The descriptors only serve to spare a thread the wait of 20 to 50 ms, and all threads are waited for together. So the search [no longer reads many descriptors](many-threads-delay-the-splice-barrier.md#fix), and first waits for their threads.
 
 ## Left
 

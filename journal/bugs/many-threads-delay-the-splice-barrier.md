@@ -18,8 +18,8 @@ The table has the seconds for one remote append to each file, in three alternati
 
 ## Fix
 
-- Concurrent barriers share one search, through a `Batcher`. The read of a kernel stack can block, so it stays outside the shared part.
-- The search reads no descriptor table of over 256 entries, and about 8,192 descriptors in all. Any further runnable thread counts as a holder of the file, so the barrier waits until it has run or is preempted elsewhere.
+- Concurrent barriers share one search, through a `Batcher`. The read of a kernel stack can block, so the search for closed descriptors stays outside the shared part.
+- The search reads up to 8,192 descriptors, the smallest tables first. It waits for up to 150 ms until each further runnable thread has run or is preempted elsewhere, and reads the tables of only the remaining ones.
 - Its threads have the event loop's priority, like those of the notifications.
 
 | Rejected | Reason |
@@ -27,10 +27,13 @@ The table has the seconds for one remote append to each file, in three alternati
 | Examine only the processes that have the file open | Finding them reads the descriptors of all processes, and misses a `splice` whose descriptor is closed. |
 | Skip a process whose CPU clock has not advanced | That clock omits the current time slice. |
 
+The table above is from a first version, which read no table of over 256 entries, and counted its thread as a holder of every file. An independent test, model-labelled, showed that to be a regression.
+One starved process with 300 descriptors, which only read a local file, delayed appends for 10 to 25 s and the size marker for up to 46 s, because its stack shows `filemap_read` too. A busy one raised an append from 9 to 60 ms.
+
 ## Cost and remainder
 
-A busy thread with a large table delays each barrier by 20 to 50 ms, even if it does not have the file open. A file whose last page is spliced after each append gets about four appends a second on a machine with 11,000 threads.
+Above 8,192 descriptors of runnable threads, each search takes 20 to 150 ms more. It then also reads the stacks of starved threads, so one that enters a blocked `execve` at that moment delays all barriers. A file whose last page is spliced after each append gets about four appends a second on a machine with 11,000 threads.
 
 ## Tests
 
-Both tests of `test_splice_barrier_cost.py` fail with `3aeb5b30`. They count reads and searches, and measure no time.
+`test_barrier_inspects_no_large_descriptor_table` and `test_concurrent_barriers_share_a_search` fail with `3aeb5b30`, and `test_barrier_inspects_a_few_hundred_descriptors` with the first version. They count reads and searches, and measure no time.

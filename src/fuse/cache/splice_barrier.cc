@@ -6,6 +6,7 @@
 
 #include <iterator>
 #include <sstream>
+#include <thread>
 
 #include "runtime/backoff.h"
 #include "runtime/linux/descriptor_table.h"
@@ -18,10 +19,12 @@ namespace {
 // FOPEN_DIRECT_IO has the race of splice.
 constexpr std::array<std::string_view, 5> kSizeReadingFunctions{
     "splice_read", "lseek", "generic_file_read_iter", "filemap_read", "buffered_read"};
-// The wait for a thread with a larger descriptor table is shorter than the inspection of that table.
-constexpr uint64_t kMaxInspectedTableSize = 256;
-// For each search. This takes about 120 ms, and the supervisor must finish within the margin of the lease.
+// A search reads this many descriptors at once, which takes about 120 ms. The supervisor must finish within
+// the margin of the lease.
 constexpr size_t kMaxInspectedDescriptorCount = 8192;
+// It first waits for the threads with further descriptors. RunnableThread passes most of them in 20 to 70 ms.
+constexpr Duration kLargeTablePollInterval = 10ms;
+constexpr int kLargeTablePollCount = 15;
 
 // Returns those of `inodes` from which `thread` may splice. The inode number is compared without its device,
 // because a wrong match only causes a wait. fdinfo has it from Linux 5.14 on. `inspected_count` counts the
@@ -30,9 +33,6 @@ std::set<InodeId> list_open_inodes(const CallerThread& thread, const std::set<In
                                    size_t& inspected_count) {
   // A worker of io_uring can splice from a registered file, which needs no descriptor.
   if (thread.read_name().starts_with("iou-wrk-")) return inodes;
-  if (inspected_count >= kMaxInspectedDescriptorCount ||
-      find_labelled_number(thread.read_file("status").value_or(""), "FDSize:") > kMaxInspectedTableSize)
-    return inodes;
   const auto descriptors = list_numbered_entries(absl::StrCat("/proc/", thread.get_id(), "/fdinfo"));
   if (!descriptors.ok()) return has_error(descriptors, ENOENT) ? std::set<InodeId>() : inodes;
   inspected_count += descriptors->size();
@@ -88,21 +88,52 @@ Result<std::vector<int>> list_application_threads(const CallerThread& observer) 
   return thread_ids;
 }
 
-// Returns the runnable threads, each with those of `inodes` from which it may splice.
+// Returns those of `thread_ids` that may still be between the two steps after a short wait.
+std::vector<int> list_delayed_threads(const std::vector<int>& thread_ids, const CallerThread& observer) {
+  std::map<int, RunnableThread> threads;
+  for (const int thread_id : thread_ids) threads.try_emplace(thread_id, thread_id, kSizeReadingFunctions);
+  for (int index = 0; index < kLargeTablePollCount && !threads.empty(); ++index) {
+    if (index > 0) std::this_thread::sleep_for(kLargeTablePollInterval);
+    for (auto entry = threads.begin(); entry != threads.end();)
+      entry = entry->second.has_left_section(observer) ? threads.erase(entry) : std::next(entry);
+  }
+  std::vector<int> delayed_ids;
+  delayed_ids.reserve(threads.size());
+  for (const auto& [thread_id, thread] : threads) delayed_ids.push_back(thread_id);
+  return delayed_ids;
+}
+
+// Returns the threads that may be between the two steps, each with those of `inodes` from which it may
+// splice.
 Result<OpenInodesByThread> list_runnable_threads(const std::set<InodeId>& inodes,
                                                  const CallerThread& observer) {
   ASSIGN_OR_RETURN(const std::vector<int> thread_ids, list_application_threads(observer));
-  OpenInodesByThread threads;
-  size_t inspected_count = 0;
+  std::multimap<uint64_t, int> ids_by_table_size;
   for (const int thread_id : thread_ids) {
     const CallerThread thread = observer.get_other_thread(thread_id);
     ASSIGN_OR_RETURN(const bool may_be_preempted, is_runnable(thread));
-    if (may_be_preempted) threads[thread_id] = list_open_inodes(thread, inodes, inspected_count);
+    if (!may_be_preempted) continue;
+    ids_by_table_size.emplace(
+        find_labelled_number(thread.read_file("status").value_or(""), "FDSize:").value_or(0), thread_id);
   }
+  OpenInodesByThread threads;
+  size_t inspected_count = 0;
+  const auto inspect_table = [&](int thread_id) {
+    threads[thread_id] = list_open_inodes(observer.get_other_thread(thread_id), inodes, inspected_count);
+  };
+  std::vector<int> deferred_ids;
+  for (const auto& [table_size, thread_id] : ids_by_table_size) {
+    if (inspected_count + table_size <= kMaxInspectedDescriptorCount) {
+      inspect_table(thread_id);
+    } else {
+      deferred_ids.push_back(thread_id);
+    }
+  }
+  std::ranges::for_each(list_delayed_threads(deferred_ids, observer), inspect_table);
   return threads;
 }
 
-// The read of a stack blocks while its thread is in execve, so this is no part of the shared search.
+// The read of a stack blocks while its thread is in execve, so the shared search does not read them all.
 Result<std::vector<RunnableThread>> find_barrier_threads(
     InodeId inode, const std::shared_ptr<const OpenInodesByThread>& threads, const CallerThread& observer) {
   std::vector<RunnableThread> readers;
