@@ -11,6 +11,10 @@ without the agent did lose the mount, through the same search.
 | Enter each namespace that a mount table lists | It misses one that only a descriptor holds, and opens paths that a user controls. |
 | **`NS_MNT_GET_NEXT`, `listmount` and `statmount`** | Chosen. They need Linux 6.12, `CAP_SYS_ADMIN` and the initial PID namespace. Otherwise the test is an expected failure. |
 
+We later tried the first option for renamed directories only, and only where the kernel lists no namespaces (`journal/patches/assume-mount-after-incomplete-search.patch`, base `e8599149`).
+`test_mount_in_an_invisible_namespace_follows_a_rename_during_lookups` then passed. But `test_lookup_during_a_rename_ignores_a_chroot_in_another_file_system` failed: the old name of a directory without any mount gave ENOMEM during its rename.
+Ordinary programs would get that on every kernel before 6.12, so the patch was not merged.
+
 A search costs one more ioctl for each namespace, and one call for each mount of a namespace without a process.
 
 The second suspicion also reproduced: without the agent, lookups of 70 hard links and a remote `chmod` detach the mount on the first name. It stays open. An unbounded list of names would grow with

@@ -59,3 +59,14 @@ These follow from reading. The emulation showed none of them. Each needs a `spli
 
 A later attempt did not reproduce the second case on v892: in three runs of 10 s, one node truncated and extended a file, while another called `fallocate` and `sendfile` on it. No fix was built.
 A marker would outlast the `fallocate`, whose reply carries no size, and the next append would take its offset from it. `TruncationDuringALocalAllocationLeavesNoObsoleteSize` is an expected failure on the model of the kernel.
+
+### A failed attempt with that marker
+
+`journal/patches/marker-for-deferred-correction.patch` (base `e8599149`) sets the marker whenever a correction is deferred, which removes the obsolete size in the model. On mounts, one node alternated `fallocate` and an append for 15 s, while another kept truncating the file.
+
+| Two alternating runs each | Appends | File positions near 2^63 after them |
+|---|---|---|
+| Without the patch | 1,912 and 1,754 | 0 |
+| With it | 1,414 and 1,608 | 470 and 570 |
+
+A short count of right bytes, which the next `splice` completes, is the smaller error, so the patch was not merged.
