@@ -378,8 +378,13 @@ class Client:
 
     def _read_size(self, file: str) -> None:
         descriptor = self._open_file(file, os.O_APPEND if file.startswith("log") else 0)
-        with self._record("get" if file == "truncated" else "stat", file) as call:
-            status = os.fstat(descriptor)
+        # A seek would move the position that the next append is checked against.
+        method = self._random.choice(["", "path", "" if file.startswith("log") else "seek"])
+        with self._record("get" if file == "truncated" else "stat", file, method=method) as call:
+            if method == "seek":
+                call.size = call.value = os.lseek(descriptor, 0, os.SEEK_END)
+                return
+            status = os.stat(self._get_path(file) if method == "path" else descriptor)
             call.size = call.value = status.st_size
             call.mtime = status.st_mtime_ns
 

@@ -56,6 +56,8 @@ SCENARIOS = {
     "lapses-kernel-names": Scenario(KERNEL_NAME_WORKLOADS, settings=LAPSES),
     "ranks": Scenario([*[Client.stream_checkpoint] * 16, *[Client.append_record] * 8], node_count=3,
                       disk_size="512MiB", settings=LAPSES),
+    "dense-ranks": Scenario([*[Client.stream_checkpoint] * 64, *[Client.append_record] * 64], node_count=3,
+                            disk_size="512MiB", settings=LAPSES),
     "snapshots": Scenario([*DEFAULT_WORKLOADS[1:4], SnapshotClient.rotate_snapshots], disk_size="512MiB",
                           settings=LAPSES, client_type=SnapshotClient),
     "quotas": Scenario([QuotaClient.change_usage] * 3, settings=LAPSES, client_type=QuotaClient),

@@ -1,4 +1,4 @@
-"""Injects read errors and latency into the disk file of a block server, through programs/faulty_disk.c."""
+"""Injects read errors, latency and power losses into the disk file of a block server, through faulty_disk.c."""
 
 import contextlib
 import ctypes
@@ -17,7 +17,8 @@ class Faults(ctypes.Structure):
     """The control file of one disk."""
 
     _fields_ = [("latency_ms", ctypes.c_int64), ("fails_all_reads", ctypes.c_int64),
-                ("failed_read_count", ctypes.c_int64),
+                ("failed_read_count", ctypes.c_int64), ("has_volatile_cache", ctypes.c_int64),
+                ("has_lost_power", ctypes.c_int64), ("reverted_unit_count", ctypes.c_int64),
                 ("unreadable_sectors", ctypes.c_int64 * MAX_UNREADABLE_SECTOR_COUNT)]
 
     def set_unreadable_sectors(self, sectors):
@@ -40,23 +41,32 @@ def compile_faulty_disk(output_directory):
 
 
 @contextlib.contextmanager
-def attach_faulty_disk(cluster, name, program):
-    """Restarts the block server `name` on a faulty disk, and yields its Faults."""
-    disk_path = cluster.get_disk_path(name)
+def mount_faulty_disk(disk_path, program):
+    """Yields the Faults of the file `disk_path`, which nobody may have open at the end."""
     control_path = disk_path.with_suffix(".faults")
     control_path.write_bytes(bytes(ctypes.sizeof(Faults)))
     with control_path.open("r+b") as file:
         faults = Faults.from_buffer(mmap.mmap(file.fileno(), 0))
     faults.clear_faults()
-    cluster.terminate(name)
     with subprocess.Popen([program, disk_path, control_path]) as process:
         try:
             wait_until(lambda: disk_path in list_mount_points(disk_path.parent))
+            yield faults
+        finally:
+            process.terminate()
+
+
+@contextlib.contextmanager
+def attach_faulty_disk(cluster, name, program):
+    """Restarts the block server `name` on a faulty disk, and yields its Faults."""
+    disk_path = cluster.get_disk_path(name)
+    cluster.terminate(name)
+    with mount_faulty_disk(disk_path, program) as faults:
+        try:
             cluster.start(name)
             yield faults
         finally:
             faults.clear_faults()
             if name in cluster.pids:
                 cluster.terminate(name)
-            process.terminate()
     cluster.start(name)
