@@ -3,6 +3,7 @@
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
+#include <regex>
 
 #include "base/version.h"
 #include "cli/cluster_task.h"
@@ -18,6 +19,16 @@ void raise_descriptor_limit() {
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// CLI11 would read an integer with a leading zero, such as the id of a snapshot, as an octal one.
+void use_decimal_integers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->get_type_name().starts_with("INT") && !option->get_type_name().starts_with("UINT")) continue;
+    option->transform(
+        [](const std::string& text) { return std::regex_replace(text, std::regex("^0+(?=[0-9])"), ""); });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) use_decimal_integers(*subcommand);
 }
 
 int run_command_line(int argument_count, char** arguments) {
@@ -44,6 +55,7 @@ int run_command_line(int argument_count, char** arguments) {
   gyrefs::cli::add_project_command(app);
   gyrefs::cli::add_snapshot_command(app);
   gyrefs::cli::add_bench_command(app);
+  use_decimal_integers(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -162,3 +162,10 @@ def test_data_of_earlier_formats_is_counted_and_limited(make_cluster, version):
     run_gyrefs("quota", "set", project, "--project", f"--bytes={byte_count + 8 * KIB}")
     assert write_until_failure(cluster.mounts[1] / "project/later", 4 * KIB) == (errno.EDQUOT, 8 * KIB)
     assert f" {byte_count + 8 * KIB} bytes of data: clean" in cluster.fsck().stdout
+
+
+def test_integer_with_a_leading_zero_is_decimal(make_cluster):
+    mount = make_cluster(nodes=1, block_servers=3, managers=1).mounts[0]
+    run_gyrefs("quota", "set", mount, "--user=4001", "--inodes=010", "--soft-inodes", "09")
+    limits = list_accounts("quota", "show", mount)["user", 4001]["inodes"]
+    assert (limits["hard_limit"], limits["soft_limit"]) == (10, 9)
