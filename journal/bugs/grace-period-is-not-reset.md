@@ -10,8 +10,11 @@ Only a poll clears the end of a grace period. An account without outstanding cre
 
 ## Fix
 
-While an account is in its grace period, the leader polls before a grant if the last poll is over 1 s old. That costs the first write after a pause one poll.
+While an account is in its grace period and has no outstanding credit, the leader polls before a grant if the last poll is over 1 s old. That poll recalls nothing, and costs the first write after a pause two round trips.
+
+The first fix tested only the age, and recalled the credit. An independent test of it, model-labelled, found that the age exceeds 1 s during each periodic poll, so each recall caused the next one:
+with 40 nodes and a round trip of 2 ms, the mean write took 19 to 25 ms instead of 4 to 6.
 
 ## Test
 
-`QuotaTest.GracePeriodRestartsAfterTheUsageWasWithinTheSoftLimit`
+`QuotaTest.GracePeriodRestartsAfterTheUsageWasWithinTheSoftLimit` and `WritersInAGracePeriodCauseOnePollEachSecond`

@@ -86,6 +86,13 @@ std::set<Account> QuotaLedger::list_accounts_near_soft_limit() const {
   return accounts;
 }
 
+bool QuotaLedger::is_idle_in_grace_period(Account account) const {
+  return std::ranges::any_of(kResources, [&](const Resource& resource) {
+    return (limits_.at(account).*resource.get_limits)().grace_end_time() != 0 &&
+           outstanding_credit_.get_usage(account).*resource.count == 0;
+  });
+}
+
 LimitTable QuotaLedger::update_grace_periods(WallTime now) const {
   LimitTable changes;
   for (const auto& [account, limits] : limits_) {

@@ -22,6 +22,8 @@ class QuotaLedger {
   Result<UsageTable> grant_credit(const proto::CreditRequest& request, size_t member_count, WallTime now);
   // Returns the accounts whose outstanding credit may take them beyond a soft limit.
   std::set<Account> list_accounts_near_soft_limit() const;
+  // Returns true if a grace period of `account` runs, and no outstanding credit causes polls of it.
+  bool is_idle_in_grace_period(Account account) const;
   // Returns the limits whose grace period begins or is reset with the usage of the last poll.
   LimitTable update_grace_periods(WallTime now) const;
 

@@ -177,17 +177,14 @@ Task<Result<proto::CreditReply>> QuotaManager::handle_credit_request(const proto
     const Account account = storage::parse_account(entry.required());
     if (limits_.contains(account)) accounts.insert(account);
   }
+  // The usage may have been within the soft limit since the last poll, which ends the grace period.
+  if (context_.runtime.get_time() > last_poll_end_time_ + kSoftLimitPollInterval &&
+      std::ranges::any_of(accounts,
+                          [&](Account account) { return ledger_.is_idle_in_grace_period(account); }))
+    co_await submit_request({});
   const bool is_contended =
       std::ranges::any_of(accounts, [&](Account account) { return contended_accounts_.contains(account); });
-  // The usage may have been within the soft limit since the last poll, which ends the grace period.
-  const auto has_grace_end_time = [&](Account account) {
-    return (limits_.at(account).bytes().grace_end_time() | limits_.at(account).inodes().grace_end_time()) !=
-           0;
-  };
-  const bool needs_poll =
-      is_contended || (std::ranges::any_of(accounts, has_grace_end_time) &&
-                       context_.runtime.get_time() > last_poll_end_time_ + kSoftLimitPollInterval);
-  if (accounts.empty() || ((is_ledger_complete_ || !GYREFS_GUARD(quota_first_poll)) && !needs_poll)) {
+  if (accounts.empty() || ((is_ledger_complete_ || !GYREFS_GUARD(quota_first_poll)) && !is_contended)) {
     if (Result<proto::CreditReply> reply = grant_credit(request); reply.ok()) co_return reply;
   }
   contended_accounts_.insert(accounts.begin(), accounts.end());

@@ -259,6 +259,28 @@ TEST_F(QuotaTest, GracePeriodRestartsAfterTheUsageWasWithinTheSoftLimit) {
   EXPECT_ERROR(EDQUOT, write(writer_, 70'000, 1));
 }
 
+TEST_F(QuotaTest, WritersInAGracePeriodCauseOnePollEachSecond) {
+  set_soft_limit(50'000, 1h);
+  ASSERT_OK(write(writer_, 0, 60'000));
+  simulator_.run_for(5s);
+  const uint64_t poll_count = simulator_.get_counter_total("quota_poll_count");
+  const TimePoint end_time = simulator_.get_time() + 5s;
+  std::vector<std::shared_ptr<std::optional<Status>>> results(nodes_.size());
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const FileHandle file = nodes_[index].get_handle(inode_, OpenMode::kUnreadable);
+    results[index] = nodes_[index].start([=, this](FileSystem& fs) -> Task<Status> {
+      while (simulator_.get_time() < end_time)
+        CO_RETURN_IF_ERROR(co_await fs.write(file, index << 20, Buffer::copy_from("data")));
+      co_return Status();
+    });
+  }
+  for (const auto& result : results) {
+    wait_until([&] { return result->has_value(); });
+    EXPECT_OK(result->value());
+  }
+  EXPECT_LE(simulator_.get_counter_total("quota_poll_count") - poll_count, 7);
+}
+
 TEST_F(QuotaTest, OverwritesDoNotTakeTurnsIfTheRemainderFitsOneWrite) {
   constexpr int64_t kWriteCount = 100;
   constexpr int64_t kWriteSize = 8192;
