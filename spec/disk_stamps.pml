@@ -3,7 +3,8 @@
  * disks are restored once from earlier images. See README.md.
  *
  * Guards: -DNO_OUTDATED_CHECK, -DNO_LASTING_VERDICT, -DNO_DOWN_DISK_WAIT, -DNO_START_ORDER, -DNO_WITNESS_LEASE,
- * -DNO_TERM_ID, -DNO_RENEWAL_CHECK, -DNO_DURABLE_ACKNOWLEDGEMENT.
+ * -DNO_TERM_ID, -DNO_RENEWAL_CHECK, -DNO_DURABLE_ACKNOWLEDGEMENT, -DNO_TRUE_CONFIRMATION.
+ * Rejected rule: -DNO_WAIT_AFTER_CLEAN_STOP.
  */
 
 #define DISK_COUNT 3
@@ -42,6 +43,19 @@ byte restored_disks;
 byte stop_count = MAX_STOP_COUNT;
 
 byte leader_stamp = NO_LEADER;
+/* The administrator has run `gyrefs disk confirm`. */
+bool is_confirmed;
+#ifdef NO_WAIT_AFTER_CLEAN_STOP
+byte clean_disks;
+#endif
+#ifdef NO_TRUE_CONFIRMATION
+#define MAY_CONFIRM true
+#define MAY_START(disk) true
+#else
+/* The statement is true: no restored disk runs, and none starts before the election. */
+#define MAY_CONFIRM ((restored_disks & SELECT(IS_RUNNING)) == 0)
+#define MAY_START(disk) (!is_confirmed || !HAS(restored_disks, disk))
+#endif
 
 /* The specification: once it is set, every leader descends from this stamp. */
 byte minimum_version;
@@ -81,7 +95,14 @@ hidden byte stamp_index;
 #ifdef NO_DOWN_DISK_WAIT
 #define WAITS_FOR_UP_DISKS(disk) false
 #else
-#define WAITS_FOR_UP_DISKS(disk) (WAS_DOWN(newest, disk) && (up_disks[newest] & ~SELECT(IS_READY)) != 0)
+#define WAITS_FOR_UP_DISKS(disk) (WAS_DOWN(newest, disk) && (up_disks[newest] & ~SELECT(IS_READY) & ~WAIVED_DISKS) != 0)
+#endif
+#ifdef NO_WAIT_AFTER_CLEAN_STOP
+/* A running disk with the newest stamp has stored that it stopped cleanly. An image can have that mark too. */
+#define HAS_CLEAN_STOP(disk) (IS_RUNNING(disk) && stored_stamp[disk] == newest && HAS(clean_disks, disk))
+#define WAIVED_DISKS (SELECT(HAS_CLEAN_STOP) != 0 -> ~SELECT(IS_RUNNING) : 0)
+#else
+#define WAIVED_DISKS (is_confirmed -> ~SELECT(IS_RUNNING) : 0)
 #endif
 #ifdef NO_DURABLE_ACKNOWLEDGEMENT
 #define REPORTED_EPOCH(disk) epoch[newest]
@@ -183,7 +204,7 @@ active [DISK_COUNT] proctype block_server() {
   byte disk = _pid;
 end:
   do
-  :: d_step { state[disk] == STOPPED && epoch[1] != 0 -> state[disk] = (restored_disks == 0 -> STARTED : WAITING) }
+  :: d_step { state[disk] == STOPPED && epoch[1] != 0 && MAY_START(disk) -> state[disk] = (restored_disks == 0 -> STARTED : WAITING) }
   :: d_step {
        state[disk] == WAITING && leader_stamp == NO_LEADER;
        if
@@ -237,6 +258,7 @@ end:
        for (disk_index : 0 .. DISK_COUNT - 1) {
          newest = (IS_SERVING(disk_index) && epoch[record_stamp[disk_index]] > epoch[newest] -> record_stamp[disk_index] : newest)
        }
+       is_confirmed = false;
        issue_stamp()
      }
   :: d_step { leader_stamp != NO_LEADER && stamp_count < stamp_limit; newest = leader_stamp; issue_stamp() }
@@ -257,6 +279,10 @@ end_snapshot:
       image_stamp[disk_index] = stored_stamp[disk_index];
       image_record[disk_index] = record_stamp[disk_index]
     }
+#ifdef NO_WAIT_AFTER_CLEAN_STOP
+    /* The images are those of cleanly stopped disks, as the manual requires. */
+    clean_disks = ALL_DISKS
+#endif
   }
   atomic {
     /* The disks are symmetric. */
@@ -292,4 +318,6 @@ end_snapshot:
       }
     }
   }
+end_confirmation:
+  d_step { leader_stamp == NO_LEADER && stamp_count < stamp_limit && MAY_CONFIRM; is_confirmed = true }
 }

@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/failure_groups.h"
+#include "cluster/disk_confirmation.h"
 #include "manager/disk_operations.h"
 
 namespace gyrefs::cli {
@@ -86,10 +87,17 @@ Task<Status> run_removal(AdminClient client, std::string name) {
   co_return Status();
 }
 
+Task<Status> run_confirmation(AdminClient client) {
+  CO_ASSIGN_OR_RETURN(const auto names, co_await cluster::confirm_waiting_disks(client.get_environment()));
+  if (names.empty()) print_output("No disk is unconfirmed\n");
+  for (const std::string& name : names) print_output("{} is confirmed\n", name);
+  co_return Status();
+}
+
 }  // namespace
 
 void add_disk_command(CLI::App& parent) {
-  CLI::App& group = *parent.add_subcommand("disk", "Add, replace or remove a disk of a running cluster");
+  CLI::App& group = *parent.add_subcommand("disk", "Add, replace, remove or confirm disks");
   group.require_subcommand(1);
   const auto options = std::make_shared<DiskOptions>();
   const auto add_command = [&](const char* name, const char* description) -> CLI::App& {
@@ -118,6 +126,10 @@ void add_disk_command(CLI::App& parent) {
         return run_admin_command(options->config_path,
                                  [&](AdminClient client) { return run_removal(client, options->name); });
       });
+  CLI::App& confirmation = *group.add_subcommand(
+      "confirm", "State that no running disk was restored from an image, and start the unconfirmed disks");
+  add_config_argument(confirmation, options->config_path);
+  set_action(confirmation, [options] { return run_admin_command(options->config_path, run_confirmation); });
 }
 
 }  // namespace gyrefs::cli

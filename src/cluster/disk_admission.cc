@@ -13,8 +13,7 @@ namespace {
 
 std::string explain_wait(const Config& config, proto::DiskWait::Cause cause) {
   if (cause == proto::DiskWait::DIVERGED) return std::string(kDivergenceMessage);
-  if (cause == proto::DiskWait::UNCONFIRMED)
-    return "too few block servers run to show that it is current; start the others";
+  if (cause == proto::DiskWait::UNCONFIRMED) return std::string(kUnconfirmedMessage);
   return fmt::format(
       "it counts as down until the cluster manager admits it. That needs at most fault_tolerance = {} "
       "failure "
@@ -36,6 +35,7 @@ WaitingDiskService::WaitingDiskService(const Environment& environment, rpc::RpcS
       service_(environment, server) {
   service_.add_method(this, &WaitingDiskService::handle_status);
   service_.add_method(this, &WaitingDiskService::handle_admission);
+  service_.add_method(this, &WaitingDiskService::handle_confirmation);
 }
 
 void WaitingDiskService::set_cause(std::optional<proto::DiskWait::Cause> cause) {
@@ -68,6 +68,13 @@ Task<Result<proto::AdmitDiskReply>> WaitingDiskService::handle_admission(
   if (cause_ && cause_ != proto::DiskWait::DIVERGED && std::ranges::count(request.wait_ids(), wait_id_) > 0)
     admitted_.set();
   co_return proto::AdmitDiskReply();
+}
+
+Task<Result<proto::ConfirmDiskReply>> WaitingDiskService::handle_confirmation(
+    const proto::ConfirmDiskRequest& request, rpc::CallContext&) {
+  if (request.wait_id() == wait_id_ && !std::exchange(is_confirmed_, true))
+    environment_.logger.warn("gyrefs disk confirm states that no running disk was restored from an image");
+  co_return proto::ConfirmDiskReply();
 }
 
 Task<Status> request_admission_from_leader(Environment environment, size_t config_index) {

@@ -19,17 +19,22 @@ class WaitingDiskService {
   void set_cause(std::optional<proto::DiskWait::Cause> cause);
   // Returns once `gyrefs fsck --repair` has admitted the disk.
   Task<Status> wait_for_repair();
+  // True once `gyrefs disk confirm` has reached this block server.
+  bool is_confirmed() const { return is_confirmed_; }
 
  private:
   Task<Result<proto::BlockServerStatusReply>> handle_status(const proto::BlockServerStatusRequest& request,
                                                             rpc::CallContext& context);
   Task<Result<proto::AdmitDiskReply>> handle_admission(const proto::AdmitDiskRequest& request,
                                                        rpc::CallContext& context);
+  Task<Result<proto::ConfirmDiskReply>> handle_confirmation(const proto::ConfirmDiskRequest& request,
+                                                            rpc::CallContext& context);
 
   Environment environment_;
   const std::string& name_;
   const uint64_t wait_id_;
   std::optional<proto::DiskWait::Cause> cause_;
+  bool is_confirmed_ = false;
   Event admitted_;
   const GaugeRegistration gauges_;
   rpc::RpcService service_;

@@ -12,10 +12,6 @@
 namespace gyrefs::cluster {
 namespace {
 
-constexpr std::string_view kUnconfirmedMessage =
-    "a block server that is down may have newer contents. Start the block servers that are down, each on a "
-    "zeroed disk if its own is lost";
-
 constexpr size_t kSampledDiskCount = 32;
 
 // Adds the entries and placement groups that follow from `config`, if `table` has none.

@@ -17,6 +17,11 @@ constexpr std::string_view kDivergenceMessage =
     "process and put back the disks that belong to it. Replace each disk of the abandoned set with a zeroed "
     "one";
 
+constexpr std::string_view kUnconfirmedMessage =
+    "a block server that is down may have newer contents. Start the block servers that are down, each on a "
+    "zeroed disk if its own is lost. If at most fault_tolerance failure groups are down, and no running disk "
+    "was restored from an image, gyrefs disk confirm starts the cluster without them";
+
 // The status of every block server, as each has reported it itself.
 struct DiskSurvey {
   using DiskPredicate = std::function<bool(DiskId)>;

@@ -24,6 +24,7 @@ Result<StampRegistry::Report> StampRegistry::decode_report(const StampRequest& r
   Report report;
   ASSIGN_OR_RETURN(report.server, decode_disk_entry(request.server()));
   report.state = request.state();
+  report.is_confirmed = request.is_confirmed();
   if (request.has_disk()) report.disk = request.disk();
   report.stamp = block::decode_stamp(request.stamp());
   report.is_unidentified = report.state == StampRequest::WAITING && request.fence_epoch() != 0 &&
@@ -207,7 +208,9 @@ StampVerdict StampRegistry::judge_report(const Report& report) {
   }
   if (!was_disk_down(report, newest) || !GYREFS_GUARD(stamp_down_disk)) return StampReply::CURRENT;
   // The disks that were up may have continued without this one, and only one of them may have those writes.
-  if (!comparison.has_every_server && !comparison.has_every_up_disk) return StampReply::UNCONFIRMED;
+  const bool is_confirmed = report.is_confirmed && GYREFS_GUARD(stamp_confirmation);
+  if (!comparison.has_every_server && !comparison.has_every_up_disk && !is_confirmed)
+    return StampReply::UNCONFIRMED;
   return comparison.has_waiting_up_disk && GYREFS_GUARD(stamp_start_order) ? StampReply::PENDING
                                                                            : StampReply::CURRENT;
 }

@@ -43,6 +43,8 @@ class StampRegistry {
     block::DiskStamp stamp;
     // The disk waits, and has stored a fence table, but no stamp and no instance id.
     bool is_unidentified = false;
+    // The administrator has stated that no running disk was restored from an image.
+    bool is_confirmed = false;
 
     bool operator==(const Report&) const = default;
   };

@@ -59,6 +59,7 @@ Task<Status> StampReporter::follow_verdicts(WaitingDiskService& service) {
   const TimePoint warning_time = environment_.runtime.get_time() + 2 * timing_.base_period;
   for (bool has_warned = false; get_verdict() != proto::ReportStampReply::CURRENT;) {
     service.set_cause(get_wait_cause(get_verdict()));
+    is_confirmed_ = service.is_confirmed();
     if (leader_verdict_) co_return co_await request_admission_from_leader(environment_, config_index_);
     if (get_verdict() == proto::ReportStampReply::PENDING &&
         environment_.runtime.get_time() >= warning_time && !std::exchange(has_warned, true))
@@ -83,6 +84,7 @@ proto::ReportStampRequest StampReporter::make_report() const {
   proto::ReportStampRequest request;
   *request.mutable_server() = encode_disk_entry(make_disk_entry(server));
   request.set_state(state_);
+  request.set_is_confirmed(is_confirmed_);
   if (const auto instance_id = environment_.disk_directory.get_instance_id())
     request.set_instance_id(*instance_id);
   const std::optional<DiskId> disk = server.is_initial()

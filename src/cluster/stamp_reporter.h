@@ -53,6 +53,7 @@ class StampReporter {
   std::optional<StampVerdict> leader_verdict_;
   // The verdict OUTDATED outlasts the block server whose stamp has proven it.
   bool is_proven_outdated_ = false;
+  bool is_confirmed_ = false;
   Status refusal_;
   Condition reply_received_;
   TaskGroup tasks_;

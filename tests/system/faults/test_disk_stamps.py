@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from damage_support import get_report
 from disk_format_support import extract_image
-from disk_stamps_support import (STAMP_SECONDS, copy_disk, make_small_cluster, start_processes,
+from disk_stamps_support import (STAMP_SECONDS, confirm_disk, copy_disk, make_small_cluster, start_processes,
                                  swap_disk_with_copy, wait_for_disk_state)
 from harness import MIB, make_command, run_gyrefs, wait_until
 from make_format_image import describe_tree
@@ -20,6 +20,15 @@ def expect_foreign_disk_refusal(cluster, name):
                             text=True, timeout=30)
     assert result.returncode == 1
     assert "belongs to another cluster" in result.stderr
+
+
+def write_file_and_stop_disk(cluster, down_name):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"old")
+    cluster.terminate(down_name)
+    wait_for_disk_state(cluster, [down_name], "down")
+    time.sleep(STAMP_SECONDS)
+    return path
 
 
 def test_files_survive_a_start_on_outdated_disk_images(make_cluster):
@@ -49,11 +58,7 @@ def test_files_survive_a_start_on_outdated_disk_images(make_cluster):
 
 def test_rollback_beside_a_disk_that_was_down_returns_no_old_contents(make_cluster):
     cluster, (restored_name, down_name, current_name) = make_small_cluster(make_cluster, 3)
-    path = cluster.mounts[0] / "file"
-    path.write_bytes(b"old")
-    cluster.terminate(down_name)
-    wait_for_disk_state(cluster, [down_name], "down")
-    time.sleep(STAMP_SECONDS)
+    path = write_file_and_stop_disk(cluster, down_name)
     cluster.down()
     copy_disk(cluster, restored_name)
     start_processes(cluster, [restored_name, current_name, "manager-0", "node-0"])
@@ -66,6 +71,19 @@ def test_rollback_beside_a_disk_that_was_down_returns_no_old_contents(make_clust
     assert "zeroed disk" in problem and "--repair" not in problem
     start_processes(cluster, [current_name, "node-0"])
     assert path.read_bytes() == b"new"
+    wait_until(lambda: get_report(cluster)["health"] == "healthy")
+
+
+def test_confirmation_starts_a_disk_that_was_down_without_a_missing_one(make_cluster):
+    cluster, (current_name, down_name, missing_name) = make_small_cluster(make_cluster, 3)
+    path = write_file_and_stop_disk(cluster, down_name)
+    path.write_bytes(b"new")
+    cluster.down()
+    start_processes(cluster, [current_name, down_name, "manager-0"])
+    confirm_disk(cluster, down_name)
+    cluster.start("node-0")
+    assert path.read_bytes() == b"new"
+    cluster.start(missing_name)
     wait_until(lambda: get_report(cluster)["health"] == "healthy")
 
 

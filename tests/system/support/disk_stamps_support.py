@@ -3,7 +3,7 @@
 import shutil
 
 from damage_support import get_report
-from harness import wait_until
+from harness import run_gyrefs, wait_until
 
 # The leader has issued the stamps of a new term, and the disks have stored them, within this time.
 STAMP_SECONDS = 2
@@ -36,3 +36,8 @@ def wait_for_disk_state(cluster, names, expected_state):
         return [disk["name"] for disk in get_report(cluster)["disks"] if disk["state"] == expected_state]
 
     wait_until(lambda: list_names() == names, timeout=40)
+
+
+def confirm_disk(cluster, name):
+    wait_for_disk_state(cluster, [name], "unconfirmed")
+    assert run_gyrefs("disk", "confirm", cluster.config_path).stdout == f"{name} is confirmed\n"

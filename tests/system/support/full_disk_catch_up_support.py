@@ -3,6 +3,7 @@
 import os
 
 from disk_management_support import format_with_small_disk
+from disk_stamps_support import confirm_disk, start_processes
 from harness import MIB
 from make_format_image import make_contents
 
@@ -20,11 +21,10 @@ def start_with_outdated_full_disk(make_cluster):
     for name in SMALL_FILE_NAMES:
         (cluster.mounts[0] / name).touch()
         os.setxattr(cluster.mounts[0] / name, "user.value", make_contents(name, ATTRIBUTE_SIZE))
-    # block-server-1 keeps running. After a cold start, a disk that was down would wait for block-server-2.
-    for name in ("node-0", "manager-0", "block-server-2"):
-        cluster.terminate(name)
-    for name in ("block-server-0", "manager-0", "node-0"):
-        cluster.start(name)
+    cluster.down()
+    start_processes(cluster, ["block-server-0", "block-server-1", "manager-0"])
+    confirm_disk(cluster, "block-server-0")
+    cluster.start("node-0")
     return cluster
 
 

@@ -1,8 +1,11 @@
 // Starts of a whole cluster on outdated, foreign and intact disks.
+#include <gtest/gtest-spi.h>
+
 #include "block/disk_layout.h"
 #include "block/disk_table_codec.h"
 #include "block/server/block_server.h"
 #include "cluster/cluster_admin.h"
+#include "cluster/disk_confirmation.h"
 #include "file_system_fixture.h"
 #include "manager/disk_operations.h"
 
@@ -121,6 +124,33 @@ class DiskStampTest : public testing::Test {
 
   static cluster::ClusterView get_view(const TestNode& node) {
     return node.get_instance().get_context().membership.get_view();
+  }
+
+  // Disk 1 was down when the cluster stopped, and disk 2 is missing. The file contains "new".
+  void start_with_disk_that_was_down() {
+    create_cluster(3);
+    stop_disks({1});
+    simulator_.run_for(10s);
+    write_file("new");
+    stop_cluster();
+    start_cluster({0, 1});
+  }
+
+  // The same, but disk 0 is restored, so only disk 2 has "new".
+  void start_restored_disk_with_one_that_was_down() {
+    create_cluster(3);
+    stop_disks({1});
+    simulator_.run_for(10s);
+    take_images({0});
+    simulator_.run_for(20s);
+    write_file("new");
+    stop_cluster();
+    swap_images();
+    start_cluster({0, 1});
+  }
+
+  Result<std::vector<std::string>> confirm_disks() {
+    return simulator_.run(cluster::confirm_waiting_disks(simulator_.get_environment()), 1min);
   }
 
   uint64_t get_counter(const std::string& name) { return simulator_.get_counter_total(name); }
@@ -335,15 +365,7 @@ TEST_F(DiskStampTest, RecordThatLacksAnUnacknowledgedStampIsRestored) {
 }
 
 TEST_F(DiskStampTest, DiskThatWasDownDoesNotCompleteAMajorityWithAnOutdatedOne) {
-  create_cluster(3);
-  stop_disks({1});
-  simulator_.run_for(10s);
-  take_images({0});
-  simulator_.run_for(20s);
-  write_file("new");
-  stop_cluster();
-  swap_images();
-  start_cluster({0, 1});
+  start_restored_disk_with_one_that_was_down();
   EXPECT_FALSE(has_leader());
   start_disks({2});
   EXPECT_EQ(read_file(), "new");
@@ -361,6 +383,48 @@ TEST_F(DiskStampTest, ZeroedReplacementOfTheMissingDiskEndsTheWaitOfADiskThatWas
   start_disks({2});
   EXPECT_EQ(read_file(), "new");
   EXPECT_EQ(get_counter("probe_metadata_loss"), 0);
+}
+
+// An open bug: the disks equal those of DiskThatWasDownDoesNotCompleteAMajorityWithAnOutdatedOne.
+TEST_F(DiskStampTest, ClusterStartsWithADiskThatWasDownAndWithoutAnother) {
+  start_with_disk_that_was_down();
+  const bool has_started = has_leader();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
+}
+
+TEST_F(DiskStampTest, ConfirmationEndsTheWaitOfADiskThatWasDown) {
+  start_with_disk_that_was_down();
+  ASSERT_FALSE(has_leader());
+  const auto names = confirm_disks();
+  ASSERT_OK(names.status());
+  EXPECT_THAT(*names, testing::ElementsAre("block-server-1"));
+  EXPECT_EQ(read_file(), "new");
+  write_file("end");
+  start_disks({2});
+  simulator_.run_for(30s);
+  stop_disks({0});
+  EXPECT_EQ(read_file(), "end");
+  EXPECT_EQ(get_counter("probe_metadata_loss"), 0);
+  EXPECT_EQ(get_counter("probe_stamp_conflict"), 0);
+}
+
+TEST_F(DiskStampTest, RefusedConfirmationHasNoLaterEffect) {
+  start_with_disk_that_was_down();
+  stop_disks({0});
+  ASSERT_FALSE(has_leader());
+  EXPECT_ERROR(EHOSTDOWN, confirm_disks());
+  start_disks({0});
+  EXPECT_FALSE(has_leader());
+}
+
+TEST_F(DiskStampTest, FalseConfirmationIsReportedWhenTheCurrentDiskReturns) {
+  start_restored_disk_with_one_that_was_down();
+  ASSERT_FALSE(has_leader());
+  ASSERT_OK(confirm_disks().status());
+  ASSERT_TRUE(has_leader());
+  start_disks({2});
+  EXPECT_FALSE(has_leader());
+  EXPECT_GT(get_counter("probe_disk_diverged"), 0);
 }
 
 TEST_F(DiskStampTest, DiskOfAnEarlierFormatNeitherJoinsNorLeadsTheNewCluster) {

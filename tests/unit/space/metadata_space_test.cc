@@ -3,6 +3,7 @@
 #include "block/client/block_client.h"
 #include "block/client/versioned_client.h"
 #include "block/metadata_usage.h"
+#include "cluster/disk_confirmation.h"
 #include "space_cluster.h"
 
 namespace gyrefs::space {
@@ -102,18 +103,11 @@ class FullDiskCatchUpTest : public MetadataSpaceTest {
   void restart_without_last_disk() {
     for (const auto& member : fixture_.get_members()) member->get_process().crash();
     for (const DiskId disk : {1, 2}) fixture_.get_block_server(disk).crash();
-    // Disk 0 was down, so it starts only after disk 2 has reported its stamp. That disk reaches no peer.
-    for (const DiskId disk : {0, 1})
-      simulator_.get_network().partition(fixture_.get_block_server(disk).get_host(),
-                                         fixture_.get_block_server(2).get_host());
-    const uint64_t term_count = simulator_.get_counter_total("leader_term_count");
-    for (const DiskId disk : {0, 1, 2}) fixture_.get_block_server(disk).restart();
+    for (const DiskId disk : {0, 1}) fixture_.get_block_server(disk).restart();
     for (const auto& member : fixture_.get_members()) member->get_process().restart();
-    // Its check of the settings takes 2 s. A leader in this interval could free space on disk 0.
-    simulator_.run_for(3s);
-    EXPECT_EQ(simulator_.get_counter_total("leader_term_count"), term_count);
-    fixture_.get_block_server(2).crash();
-    simulator_.get_network().heal_all();
+    // Disk 0 was down, so it waits for disk 2 or for the administrator.
+    simulator_.run_for(10s);
+    EXPECT_OK(simulator_.run(cluster::confirm_waiting_disks(simulator_.get_environment()), 60s).status());
     simulator_.run_for(60s);
   }
 
