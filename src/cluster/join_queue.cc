@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/guard.h"
 #include "base/timeouts.h"
+#include "cluster/damage_reporting.h"
 
 namespace gyrefs::cluster {
 namespace {
@@ -20,6 +22,11 @@ Incarnation find_joined_member(const ClusterView& view, uint64_t join_id) {
     if (member.join_id == join_id && member.state == MemberState::kActive) return incarnation;
   }
   return kNoIncarnation;
+}
+
+bool is_excluded_by_repair(const ClusterView& view, const Member& member) {
+  return member.role == MemberRole::kNode && is_repair_running(view) && GYREFS_GUARD(repair_exclusion) &&
+         (view.list_session_members(member.session_id).empty() || !GYREFS_GUARD(resumption_beside_repair));
 }
 
 Status JoinQueue::add_join(const ClusterView& view, const Member& member) {
@@ -46,6 +53,9 @@ bool JoinQueue::is_ready(const ClusterView& view) const {
 
 void JoinQueue::admit_members(ClusterView& view) {
   if (!is_ready(view)) return;
+  // The lapse of a queued node may have ended since its request.
+  if (is_repair_running(view))
+    std::erase_if(members_, [&](const auto& entry) { return is_excluded_by_repair(view, entry.second); });
   for (auto& [join_id, member] : std::exchange(members_, {})) {
     if (find_joined_member(view, join_id) == kNoIncarnation) {
       view.members[view.next_incarnation++] = std::move(member);

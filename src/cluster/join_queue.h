@@ -9,6 +9,10 @@ namespace gyrefs::cluster {
 // Returns the active member with `join_id`, or kNoIncarnation.
 Incarnation find_joined_member(const ClusterView& view, uint64_t join_id);
 
+// True if `member` must wait for the end of a repair. A repair changes nothing while another node is active
+// or lapsed, so that node may resume.
+bool is_excluded_by_repair(const ClusterView& view, const Member& member);
+
 // The joins that wait for the next commit. While the cluster has no manager member, they are held briefly
 // until every manager has asked to join, so that the token shards are spread over all of them.
 class JoinQueue {
@@ -22,7 +26,7 @@ class JoinQueue {
   // is not active.
   Status add_join(const ClusterView& view, const Member& member);
   bool is_ready(const ClusterView& view) const;
-  // If is_ready(view), moves the queued members into `view`.
+  // If is_ready(view), moves the queued members into `view`, and drops those that a repair excludes.
   void admit_members(ClusterView& view);
 
  private:

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cluster/damage_reporting.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_term.h"
 #include "cluster/view_codec.h"
@@ -22,8 +21,7 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
     lapses_.record_join(member);
     reply.set_retry_delay((co_await admission_.get_admission_delay(member)).count());
     reply.set_is_partitioned(admission_.is_partitioned(member));
-    reply.set_is_repair_running(member.role == MemberRole::kNode && is_repair_running(view_) &&
-                                GYREFS_GUARD(repair_exclusion));
+    reply.set_is_repair_running(is_excluded_by_repair(view_, member));
     if (reply.is_repair_running())
       reply.set_retry_delay(std::max(reply.retry_delay(), timing_.node.renewal_interval.count()));
     if (reply.retry_delay() > 0) co_return reply;
@@ -35,6 +33,8 @@ Task<Result<proto::JoinClusterReply>> LeaderTerm::handle(const proto::JoinCluste
       *reply.mutable_view() = encode_view(view_);
       co_return reply;
     }
+    // The sender repeats its request, and then gets the delay.
+    if (is_excluded_by_repair(view_, member)) co_return reply;
     CO_RETURN_IF_ERROR(joins_.add_join(view_, member));
     committer_.request_commit();
     co_await committer_.get_change_condition().wait();

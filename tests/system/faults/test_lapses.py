@@ -7,13 +7,15 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 from fault_support import SHORT_LEASE, Recording, get_expelled_nodes, get_nodes_with_errors
-from harness import MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
+from harness import MIB, make_command, open_descriptor, run_concurrently, run_gyrefs, wait_until
+from known_issue_support import is_successful
 from namespace_cluster import NamespaceCluster
-from system_calls import expect_error
+from system_calls import expect_error, open_on_failing_node
 
 pytestmark = pytest.mark.fixed_expulsion_timeout
 
@@ -153,3 +155,15 @@ def test_isolation_under_load_fails_no_call(make_cluster, tmp_path, isolated_cou
         wait_until(lambda: all("has resumed as" in cluster.read_logs()[name] for name in names))
         recording.wait_for_progress()
         assert not get_nodes_with_errors(recording.check())
+
+
+def test_lapsed_node_resumes_beside_a_refused_repair(make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1, expulsion_timeout="20s")
+    # The delay lets the command start before the descriptor is opened, which exec would flush.
+    command = ["sh", "-c", 'sleep 7; exec "$@"', "sh", *make_command("fsck", cluster.config_path, "--repair")]
+    with subprocess.Popen(command) as repair, open_on_failing_node(cluster.mounts[1] / "file") as descriptor:
+        cluster.pause("node-1")
+        time.sleep(9)
+        cluster.resume("node-1")
+        has_resumed = is_successful(os.write, descriptor, b"data")
+    assert (repair.returncode, has_resumed) == (1, True)

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "cluster/cluster_admin.h"
+#include "cluster/damage_reporting.h"
 #include "file_system_fixture.h"
 #include "simulation/kernel_sizes.h"
 
@@ -315,6 +316,17 @@ TEST_F(LapseTest, UnlockThatTimesOutDuringALapseTakesEffect) {
   end_isolation();
   EXPECT_OK(observer_.run(make_lock(observer_, inode_, token::TokenMode::kWrite, &unset_cancellation_)));
   EXPECT_EQ(get_counter("expulsion_count"), 0);
+}
+
+TEST_F(LapseTest, NodeResumesBesideARepairThatWaitsForTheNodes) {
+  begin_lapse();
+  TestNode repair_member(simulator_.add_process(std::string(cluster::kRepairMemberName)));
+  network_.heal_all();
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_counter("resumption_count"), 1);
+  repair_member.shut_down();
+  repair_member.get_process().crash();
+  EXPECT_OK(node_.run(make_append("second")));
 }
 
 TEST_F(LapseTest, NewLockServerWaitsForALapsedNode) {
