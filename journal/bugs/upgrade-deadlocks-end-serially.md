@@ -1,4 +1,4 @@
-# Processes that upgrade a shared lock get EDEADLK one at a time (open)
+# Processes that upgrade a shared lock get EDEADLK one at a time
 
 Found by an independent core test, model-labelled, on release 0.5.0 with default settings. No fault is needed.
 
@@ -9,8 +9,22 @@ Found by an independent core test, model-labelled, on release 0.5.0 with default
 A probe follows only the oldest conflicting holder, so one cycle exists at a time. When its victim releases, Linux wakes the waiters, and each checks its new blocker at once.
 Here the next cycle is found at the next timer of `DeadlockDetector::wait_for_deadlock`, whose interval has grown to 4 s.
 
-## Suggested fix
+## Fix
 
-Let the server tell a waiter when its oldest conflicting holder changes, so that it probes at once. Or follow every conflicting holder that itself waits.
+The server marks each request that the second probe of a cycle passes. When such a request gets another oldest holder, the server sends a probe with a new trigger id to that holder.
+A later request that gets it starts its own probe, once for each id, so the latest request of the next cycle finds it within a few round trips.
 
-Test: `test_deadlock_of_many_upgrades_ends_within_seconds` in `tests/system/known_issues/test_known_issues_core.py`.
+| Rejected option | Reason |
+|---|---|
+| Tell every waiter when its oldest holder changes | Each handover of a contended lock would send one message for each waiter. |
+| Follow every conflicting holder | It fails requests that Linux lets wait. |
+| Search for cycles within one file on the server | It misses a series through two files, which `DeadlocksOfManyReadersWithOneWriterEndWithoutFurtherTimers` has. |
+
+Each probe also listed all conflicting holders to find the oldest, so the probes of N upgrades took quadratic time. `find_lowest_conflicting_holder` now alternates between a search by age and one by offset.
+
+Cost: two fields in a probe, and one in a waiter.
+
+## Tests
+
+The two `LockTest.DeadlocksOfMany*` tests fail without the guard `triggered_deadlock_probe`. `test_deadlock_of_many_upgrades_ends_within_seconds` was the expected failure.
+`FindsTheLowestOfManySharedAndManyDisjointHolders` has 200,000 holders.

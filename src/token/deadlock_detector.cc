@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/guard.h"
+
 namespace gyrefs::token {
 namespace {
 
@@ -43,6 +45,9 @@ void DeadlockDetector::forward_probe(uint64_t process_key, const DeadlockProbe& 
   for (auto [entry, end] = waits_->equal_range(process_key); entry != end; ++entry) {
     Wait& wait = *entry->second;
     if (get_wait_order(wait.probe) == get_wait_order(probe)) record_cycle(wait, probe);
+    if (get_wait_order(wait.probe) > get_wait_order(probe) && probe.trigger_id != 0 &&
+        probe.trigger_id != wait.probe.trigger_id && GYREFS_GUARD(triggered_deadlock_probe))
+      start_round(wait, probe.trigger_id);
     if (get_wait_order(wait.probe) >= get_wait_order(probe)) continue;
     if (wait.forwarded_rounds.size() > kMaxProbeHistorySize) wait.forwarded_rounds.clear();
     uint64_t& forwarded_round = wait.forwarded_rounds[{probe.initiator, probe.wait_id}];
@@ -60,8 +65,10 @@ void DeadlockDetector::send_probe(const Wait& wait, DeadlockProbe probe) {
   shards_.send(std::move(message));
 }
 
-void DeadlockDetector::start_round(Wait& wait) {
+void DeadlockDetector::start_round(Wait& wait, uint64_t trigger_id) {
   ++wait.probe.round;
+  wait.probe.has_seen_cycle = !wait.cycle_rounds.empty();
+  wait.probe.trigger_id = trigger_id;
   send_probe(wait, wait.probe);
 }
 
@@ -69,10 +76,10 @@ void DeadlockDetector::start_round(Wait& wait) {
 // same requests, they have all been waiting at once.
 void DeadlockDetector::record_cycle(Wait& wait, const DeadlockProbe& probe) {
   if (wait.cycle_rounds.size() > kMaxProbeHistorySize) wait.cycle_rounds.clear();
-  const auto [entry, is_new] = wait.cycle_rounds.try_emplace(probe.path_hash, wait.probe.round);
+  const auto entry = wait.cycle_rounds.try_emplace(probe.path_hash, wait.probe.round).first;
   if (probe.round > entry->second) {
     wait.deadlocked.set();
-  } else if (is_new && probe.round == wait.probe.round) {
+  } else if (probe.round == wait.probe.round) {
     start_round(wait);
   }
 }

@@ -39,7 +39,7 @@ class DeadlockDetector {
   };
 
   void send_probe(const Wait& wait, DeadlockProbe probe);
-  void start_round(Wait& wait);
+  void start_round(Wait& wait, uint64_t trigger_id = 0);
   void record_cycle(Wait& wait, const DeadlockProbe& probe);
 
   Runtime& runtime_;

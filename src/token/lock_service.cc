@@ -217,15 +217,34 @@ Task<> LockService::expire_close_checks() {
 
 // As in Linux, a request waits only for its oldest conflicting holder, and a lock of an open file description
 // is no part of a deadlock. A later holder may have a running thread that releases its lock meanwhile.
-void LockService::forward_deadlock_probe(const File& file, Incarnation client, const TokenMessage& message) {
-  const std::set<HolderId> holder_ids =
-      file.table.list_conflicting_holders(file.describe_request(client, message));
-  if (holder_ids.empty()) return;
-  const Owner& holder = file.owners.at(*holder_ids.begin());
+void LockService::forward_deadlock_probe(File& file, Incarnation client, const TokenMessage& message) {
+  const HolderId holder_id =
+      file.table.find_lowest_conflicting_holder(file.describe_request(client, message));
+  if (holder_id == 0) return;
+  const Owner& holder = file.owners.at(holder_id);
   if (holder.is_description_lock || !shards_.is_active(holder.key.first)) return;
+  for (auto entry = file.waiter_index.lower_bound({client, 0});
+       message.probe.has_seen_cycle && entry != file.waiter_index.end() && entry->first.first == client;
+       ++entry) {
+    Waiter& waiter = *entry->second;
+    if (waiter.request.owner == message.owner && waiter.request.range == message.range)
+      waiter.cycle_holder = holder_id;
+  }
   TokenMessage probe = message;
   probe.owner = holder.key.second;
   shards_.send(holder.key.first, std::move(probe));
+}
+
+// The victim of a deadlock usually releases its locks, which can close the next cycle without a new request.
+void LockService::trigger_deadlock_probe(File& file, Waiter& waiter) {
+  const HeldRange required = file.describe_request(waiter.client, waiter.request);
+  if (file.table.find_lowest_conflicting_holder(required) == waiter.cycle_holder) return;
+  waiter.cycle_holder = 0;
+  TokenMessage message = waiter.request;
+  message.type = MessageType::kDeadlockProbe;
+  // Without a start time, the probe precedes every request.
+  message.probe = {.trigger_id = environment_.runtime.get_random_number() | 1};
+  forward_deadlock_probe(file, waiter.client, message);
 }
 
 void LockService::grant_request(File& file, Incarnation client, const TokenMessage& request) {
@@ -270,6 +289,7 @@ void LockService::serve_waiters(FileKey key) {
       }
       if (!std::exchange(file.has_timer, true)) tasks_.spawn(serve_waiters_later(key));
     }
+    if (waiter.cycle_holder != 0) trigger_deadlock_probe(file, waiter);
     awaited.insert(required.range);
     if (required.mode == TokenMode::kWrite) awaited_for_writing.insert(required.range);
     return false;

@@ -42,6 +42,8 @@ class LockService : ShardServer::Handler {
     TimePoint arrival_time;
     // Set once only earlier waiters have blocked the request.
     std::optional<TimePoint> overtake_time;
+    // The holder through which the request was last seen in a cycle, or 0.
+    HolderId cycle_holder = 0;
   };
 
   struct File {
@@ -84,7 +86,9 @@ class LockService : ShardServer::Handler {
   bool try_to_answer_reclaim(Incarnation client, const TokenMessage& request);
   void finish_close_check(uint64_t check_id);
   Task<> expire_close_checks();
-  void forward_deadlock_probe(const File& file, Incarnation client, const TokenMessage& message);
+  void forward_deadlock_probe(File& file, Incarnation client, const TokenMessage& message);
+  // Starts a search for the next cycle if `waiter` has got another oldest holder than its cycle_holder.
+  void trigger_deadlock_probe(File& file, Waiter& waiter);
   void grant_request(File& file, Incarnation client, const TokenMessage& request);
   void send_conflict(const File& file, Incarnation client, const TokenMessage& request);
   // Grants what can be granted, and deletes the file's entry if it is unused.

@@ -38,6 +38,14 @@ const RangeSet& RangeTable::Layer::get_ranges(HolderId holder) const {
   return entry == ranges_by_holder_.end() ? kNoRanges : entry->second;
 }
 
+HolderId RangeTable::Layer::find_lowest_overlap(const HeldRange& request, size_t limit) const {
+  for (auto entry = ranges_by_holder_.begin(); entry != ranges_by_holder_.end() && limit > 0;
+       ++entry, --limit) {
+    if (entry->first != request.holder && entry->second.overlaps(request.range)) return entry->first;
+  }
+  return 0;
+}
+
 void RangeTable::raise_mode(HolderId holder, Range range, TokenMode mode) {
   if (mode == TokenMode::kRead) {
     for (const Range& gap : writes_.get_ranges(holder).get_gaps(range)) reads_.insert(holder, gap);
@@ -96,6 +104,26 @@ std::set<HolderId> RangeTable::list_conflicting_holders(const HeldRange& request
     return holders.size() >= limit;
   });
   return holders;
+}
+
+HolderId RangeTable::find_lowest_conflicting_holder(const HeldRange& request) const {
+  // Alternates between a search by holder and a search by offset, until one of them is complete.
+  const auto search_layer = [&](const Layer& layer, TokenMode mode) -> HolderId {
+    if (!are_conflicting(mode, request.mode)) return 0;
+    for (size_t limit = 4;; limit *= 2) {
+      HolderId lowest = layer.find_lowest_overlap(request, limit);
+      if (lowest != 0) return lowest;
+      size_t visit_count = 0;
+      const bool is_incomplete = layer.get_index().find_overlap(request.range, [&](Range, HolderId holder) {
+        if (holder != request.holder && (lowest == 0 || holder < lowest)) lowest = holder;
+        return ++visit_count > limit;
+      });
+      if (!is_incomplete) return lowest;
+    }
+  };
+  const HolderId writer = search_layer(writes_, TokenMode::kWrite);
+  const HolderId reader = search_layer(reads_, TokenMode::kRead);
+  return writer == 0 || reader == 0 ? std::max(writer, reader) : std::min(writer, reader);
 }
 
 Range RangeTable::widen_range(const HeldRange& request) const {

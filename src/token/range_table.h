@@ -36,6 +36,9 @@ class RangeTable {
   std::optional<HeldRange> find_conflict(const HeldRange& request) const;
   // Returns the other holders that conflict with `request`, at most `limit` of them.
   std::set<HolderId> list_conflicting_holders(const HeldRange& request, size_t limit = SIZE_MAX) const;
+  // Returns the lowest of those holders, or 0. Its time grows with the smaller of two numbers: the
+  // conflicting holders, and the holders below the result.
+  HolderId find_lowest_conflicting_holder(const HeldRange& request) const;
   // Returns the maximal range around request.range that has no conflict.
   Range widen_range(const HeldRange& request) const;
   // Returns the end of the last range that `holder` has in at least `mode`, or 0.
@@ -48,6 +51,8 @@ class RangeTable {
     void insert(HolderId holder, Range range);
     void erase(HolderId holder, Range range);
     const RangeSet& get_ranges(HolderId holder) const;
+    // Tests the first `limit` holders. Returns the lowest other one that overlaps request.range, or 0.
+    HolderId find_lowest_overlap(const HeldRange& request, size_t limit) const;
     const IntervalIndex& get_index() const { return index_; }
 
    private:

@@ -47,6 +47,8 @@ void encode_message(const TokenMessage& message, proto::TokenStreamMessage& enco
   probe.set_start_time(message.probe.start_time);
   probe.set_round(message.probe.round);
   probe.set_path_hash(message.probe.path_hash);
+  probe.set_has_seen_cycle(message.probe.has_seen_cycle);
+  probe.set_trigger_id(message.probe.trigger_id);
 }
 
 Result<TokenMessage> decode_message(const proto::TokenStreamMessage& encoded) {
@@ -72,7 +74,8 @@ Result<TokenMessage> decode_message(const proto::TokenStreamMessage& encoded) {
     return make_error(EINVAL, "token request or claim has mode kNone or an empty range");
   }
   const proto::LockDeadlockProbe& probe = encoded.probe();
-  message.probe = {probe.initiator(), probe.wait_id(), probe.start_time(), probe.round(), probe.path_hash()};
+  message.probe = {probe.initiator(), probe.wait_id(),        probe.start_time(), probe.round(),
+                   probe.path_hash(), probe.has_seen_cycle(), probe.trigger_id()};
   message.holders.insert(encoded.holders().begin(), encoded.holders().end());
   return message;
 }

@@ -57,6 +57,10 @@ struct DeadlockProbe {
   uint64_t round = 0;
   // Identifies the sequence of requests that the probe has passed.
   uint64_t path_hash = 0;
+  // An earlier probe of the request has returned, so a request on this path is about to fail.
+  bool has_seen_cycle = false;
+  // Nonzero if a request of an earlier cycle has got another holder. Each later request then probes at once.
+  uint64_t trigger_id = 0;
 };
 
 // A message of the token protocol or of the lock protocol.

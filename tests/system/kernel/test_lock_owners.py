@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import multiprocessing
 import os
 import struct
 import subprocess
@@ -131,6 +132,30 @@ def test_exactly_one_request_of_a_deadlock_fails(cluster, node_indexes):
             process.kill()
             process.wait()
     assert exit_codes == [0] * (len(processes) - 1) + [errno.EDEADLK]
+
+
+def upgrade_shared_lock(path, barrier):
+    with open_descriptor(path) as descriptor:
+        fcntl.lockf(descriptor, fcntl.LOCK_SH)
+        barrier.wait()
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        except OSError as error:
+            sys.exit(error.errno)
+
+
+def test_deadlock_of_many_upgrades_ends_within_seconds(cluster):
+    paths = cluster.get_paths("table")[:2] * 8
+    barrier = multiprocessing.Barrier(len(paths))
+    ranks = [multiprocessing.Process(target=upgrade_shared_lock, args=(path, barrier)) for path in paths]
+    start_time = time.monotonic()
+    for rank in ranks:
+        rank.start()
+    for rank in ranks:
+        rank.join()
+    # One timer takes 0.5 s. A timer for each deadlock would take about 40 s.
+    assert time.monotonic() - start_time < 10
+    assert sorted(rank.exitcode for rank in ranks) == [0] + [errno.EDEADLK] * (len(ranks) - 1)
 
 
 @pytest.mark.parametrize("closed_index", [0, 1], ids=["older", "newer"])

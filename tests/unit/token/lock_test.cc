@@ -249,6 +249,57 @@ TEST_F(LockTest, CycleThroughALaterHolderFailsOnlyAfterTheOldestHasReleased) {
   EXPECT_ERROR(EDEADLK, second->value());
 }
 
+// Releases the lock of `held` after the request, as a process does when it exits.
+Task<Status> request_and_release(LockClient& locks, FileLock requested, FileLock held, Event& cancellation) {
+  const Status status = co_await locks.set_lock(requested, &cancellation);
+  held.mode = kNone;
+  CO_RETURN_IF_ERROR(co_await locks.set_lock(held));
+  co_return status;
+}
+
+TEST_F(LockTest, DeadlocksOfManyUpgradesEndWithoutFurtherTimers) {
+  constexpr size_t kProcessCount = 90;
+  const auto make_shared_lock = [](size_t index) {
+    return FileLock{.inode = kLockedInode, .owner = index + 1, .mode = kRead, .process_key = index + 1};
+  };
+  for (size_t index = 0; index < kProcessCount; ++index)
+    ASSERT_OK(try_lock(index % kLockNodeCount, make_shared_lock(index)));
+  std::vector<std::shared_ptr<std::optional<Status>>> results;
+  for (size_t step = 0; step < kProcessCount; ++step) {
+    // The order of the requests differs from that of the holders.
+    const size_t index = (7 * step + 11) % kProcessCount;
+    const size_t node = index % kLockNodeCount;
+    FileLock upgrade = make_shared_lock(index);
+    upgrade.mode = kWrite;
+    results.push_back(
+        start(node, request_and_release(get_node(node).locks, upgrade, upgrade, cancellations_[node])));
+    simulator.run_for(1ms);
+  }
+  simulator.run_for(1500ms);
+  ASSERT_TRUE(std::ranges::all_of(results, [](const auto& result) { return result->has_value(); }));
+  EXPECT_EQ(std::ranges::count_if(results, [](const auto& result) { return has_error(**result, EDEADLK); }),
+            kProcessCount - 1);
+}
+
+TEST_F(LockTest, DeadlocksOfManyReadersWithOneWriterEndWithoutFurtherTimers) {
+  constexpr size_t kReaderCount = 40;
+  ASSERT_OK(try_lock(0, make_process_lock(1)));
+  std::vector<FileLock> shared_locks;
+  for (size_t index = 0; index < kReaderCount; ++index) {
+    shared_locks.push_back(
+        {.inode = kLockedInode, .owner = index + 1, .mode = kRead, .process_key = index + 1});
+    ASSERT_OK(try_lock(1, shared_locks.back()));
+  }
+  const auto writer = start_blocking_lock(0, make_process_lock(0));
+  for (const FileLock& held : shared_locks) {
+    FileLock requested = held;
+    ++requested.inode;
+    start(1, request_and_release(get_node(1).locks, requested, held, cancellations_[1]));
+  }
+  simulator.run_for(1400ms);
+  EXPECT_EQ(*writer, Status());
+}
+
 TEST_F(LockTest, RestartedRequestFindsItsCycleBeforeTheNextSignal) {
   for (const size_t node : {0, 1}) ASSERT_OK(try_lock(node, make_process_lock(node)));
   const auto first = start_blocking_lock(0, make_process_lock(1));

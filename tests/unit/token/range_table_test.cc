@@ -49,6 +49,7 @@ TEST(RangeTableTest, MatchesByteModel) {
                             {begin, std::min(kModelFileSize, begin + 1 + random() % 20)}};
     const std::set<HolderId> conflicts = list_conflicts(model, request);
     ASSERT_EQ(table.list_conflicting_holders(request), conflicts);
+    ASSERT_EQ(table.find_lowest_conflicting_holder(request), conflicts.empty() ? 0 : *conflicts.begin());
     ASSERT_EQ(table.find_conflict(request).has_value(), !conflicts.empty());
     auto& modes = model[request.holder];
     if (conflicts.empty()) {
@@ -84,6 +85,22 @@ TEST(RangeTableTest, HoldsMillionInterleavedRanges) {
   EXPECT_EQ(table.get_end(kWriterCount, TokenMode::kWrite), kRangeCount * 1000);
   EXPECT_EQ(table.list_conflicting_holders({kWriterCount + 1, TokenMode::kRead, {500, 2500}}),
             (std::set<HolderId>{1, 2, 3}));
+}
+
+// With a cost linear in the number of holders, this test would take hours.
+TEST(RangeTableTest, FindsTheLowestOfManySharedAndManyDisjointHolders) {
+  constexpr HolderId kLastHolder = 200000;
+  RangeTable shared_table;
+  RangeTable disjoint_table;
+  for (HolderId holder = 1; holder <= kLastHolder; ++holder) {
+    shared_table.raise_mode(holder, kWholeRange, TokenMode::kRead);
+    disjoint_table.raise_mode(holder, {holder, holder + 1}, TokenMode::kRead);
+  }
+  for (HolderId holder = 2; holder <= kLastHolder; ++holder) {
+    ASSERT_EQ(shared_table.find_lowest_conflicting_holder({holder, TokenMode::kWrite, kWholeRange}), 1);
+    ASSERT_EQ(disjoint_table.find_lowest_conflicting_holder({1, TokenMode::kWrite, {holder, holder + 9}}),
+              holder);
+  }
 }
 
 TEST(ShardIndexTest, DependsOnBothHalvesOfInodeId) {
