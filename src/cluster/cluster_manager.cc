@@ -44,6 +44,7 @@ class ClusterManager::Implementation {
     add_method<proto::ReleaseLeaseRequest, proto::ReleaseLeaseReply>();
     add_method<proto::ChangeDiskRequest, proto::ChangeDiskReply>();
     add_method<proto::UpdateDamageRequest, proto::UpdateDamageReply>();
+    add_method<proto::StoreLockFiltersRequest, proto::StoreLockFiltersReply>();
     // An alert on the increase of a counter needs a sample from before the first event.
     environment.metrics.get_counter("forced_expulsion_count");
     environment.metrics.get_counter("committed_lapse_count");

@@ -58,6 +58,8 @@ struct Member {
   // Set while it is lapsed: the ClusterView::lapse_clock at which it is expelled, unless it has a successor.
   std::optional<Duration> expulsion_time = std::nullopt;
   InvalidationTime invalidation_time{};
+  // A Bloom filter of the files on which a lapsed member may have locks. See token::IntentTable.
+  std::optional<uint64_t> lock_filter = std::nullopt;
 
   // It has ended, but its node may resume. It keeps its locks, open tokens, logs and sender states.
   bool is_lapsed() const { return expulsion_time.has_value(); }

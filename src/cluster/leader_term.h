@@ -52,6 +52,7 @@ class LeaderTerm final : private ViewPolicy {
   Task<Result<proto::ReportWaitingNodesReply>> handle(const proto::ReportWaitingNodesRequest& request);
   Task<Result<proto::ChangeDiskReply>> handle(const proto::ChangeDiskRequest& request);
   Task<Result<proto::UpdateDamageReply>> handle(const proto::UpdateDamageRequest& request);
+  Task<Result<proto::StoreLockFiltersReply>> handle(const proto::StoreLockFiltersRequest& request);
 
  private:
   void expel_member(Incarnation incarnation, std::string reason, bool has_member_lease = true);

@@ -263,6 +263,19 @@ Task<Result<proto::UpdateDamageReply>> LeaderTerm::handle(const proto::UpdateDam
   co_return reply;
 }
 
+Task<Result<proto::StoreLockFiltersReply>> LeaderTerm::handle(const proto::StoreLockFiltersRequest& request) {
+  const bool is_committed = co_await committer_.commit_change([request](ClusterView& view) {
+    for (const auto& entry : request.entries()) {
+      if (view.is_lapsed(entry.incarnation()))
+        view.members.at(entry.incarnation()).lock_filter = entry.lock_filter();
+    }
+  });
+  if (!is_committed) co_return make_not_leader_error();
+  proto::StoreLockFiltersReply reply;
+  reply.set_epoch(view_.epoch);
+  co_return reply;
+}
+
 // The process at a disk's previous address may hold a lease, and may have given its vote to this term.
 // Returns false if the term ends, or another request gives `disk` an address meanwhile.
 Task<bool> LeaderTerm::wait_for_old_disk_leases(DiskId disk) {

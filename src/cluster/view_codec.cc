@@ -82,6 +82,7 @@ proto::ClusterMember encode_member(Incarnation incarnation, const Member& member
   if (member.expulsion_time) message.set_expulsion_time(member.expulsion_time->count());
   message.set_invalidation_time(member.invalidation_time.duration.count());
   message.set_invalidation_time_version(member.invalidation_time.version);
+  if (member.lock_filter) message.set_lock_filter(*member.lock_filter);
   return message;
 }
 
@@ -105,7 +106,8 @@ Result<Member> decode_member(const proto::ClusterMember& message) {
       Duration(message.expulsion_timeout()),
       message.has_expulsion_time() ? std::optional(Duration(message.expulsion_time())) : std::nullopt,
       {std::clamp(Duration(message.invalidation_time()), Duration::zero(), kMaxInvalidationTime),
-       message.invalidation_time_version()}};
+       message.invalidation_time_version()},
+      message.has_lock_filter() ? std::optional(message.lock_filter()) : std::nullopt};
 }
 
 proto::ClusterDamage encode_damage_report(const DamageReport& damage) {

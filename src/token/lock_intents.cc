@@ -2,6 +2,7 @@
 
 #include "base/guard.h"
 #include "cluster/peer_monitor.h"
+#include "proto/cluster.pb.h"
 #include "runtime/backoff.h"
 
 namespace gyrefs::token {
@@ -9,6 +10,13 @@ namespace {
 
 // An intent outlasts the last lock on its file by one to two such intervals, so a loop of locks declares one.
 constexpr Duration kIntentRemovalInterval = 1s;
+constexpr Duration kLockFilterRetryInterval = 200ms;
+
+// Returns the bits of `file` in Member::lock_filter. The cluster record stores them, so they must not change.
+uint64_t get_lock_filter_bits(LockedFile file) {
+  const uint64_t hash = mix_bits(mix_bits(file.first) + static_cast<uint64_t>(file.second));
+  return uint64_t{1} << (hash % 64) | uint64_t{1} << (hash / 64 % 64);
+}
 
 }  // namespace
 
@@ -107,6 +115,43 @@ Task<> IntentClient::remove_unused_intents() {
   } while (!intents_.empty());
 }
 
+IntentTable::IntentTable(const Environment& environment, cluster::Membership& membership)
+    : runtime_(environment.runtime), membership_(membership), tasks_(environment.tasks) {
+  if (GYREFS_GUARD(lock_filter)) tasks_.spawn(store_lock_filters());
+}
+
+auto IntentTable::find_complete_intents(Incarnation client) const -> const ClientIntents* {
+  const auto intents = clients_.find(client);
+  return intents != clients_.end() && intents->second.is_complete ? &intents->second : nullptr;
+}
+
+// This manager confirms no further intent of a member that its view shows as lapsed.
+Task<> IntentTable::store_lock_filters() {
+  const cluster::ClusterView& view = membership_.get_view();
+  while (view.find_active_member(membership_.get_incarnation()) != nullptr) {
+    proto::StoreLockFiltersRequest request;
+    for (const auto& [incarnation, member] : view.members) {
+      if (!member.is_lapsed() || member.lock_filter) continue;
+      const ClientIntents* const intents = find_complete_intents(incarnation);
+      if (intents == nullptr) continue;
+      proto::StoreLockFiltersRequest::Entry& entry = *request.add_entries();
+      entry.set_incarnation(incarnation);
+      for (const auto& [file, mode] : intents->modes)
+        entry.set_lock_filter(entry.lock_filter() | get_lock_filter_bits(file));
+    }
+    if (request.entries().empty()) {
+      co_await membership_.get_view_condition().wait();
+      continue;
+    }
+    const auto reply = co_await membership_.call_member<proto::StoreLockFiltersReply>(view.leader, request);
+    if (reply.ok()) {
+      co_await membership_.wait_for_epoch(reply->epoch());
+    } else {
+      co_await runtime_.sleep_for(kLockFilterRetryInterval);
+    }
+  }
+}
+
 void IntentTable::apply_message(Incarnation client, const TokenMessage& message) {
   ClientIntents& intents = clients_[client];
   if (message.type == MessageType::kIntentsComplete) {
@@ -124,10 +169,14 @@ void IntentTable::remove_clients(const std::function<bool(Incarnation)>& is_remo
 
 bool IntentTable::may_conflict(Incarnation client, const TokenMessage& request) const {
   if (request.type == MessageType::kBarrier) return false;
-  const auto intents = clients_.find(client);
-  if (intents == clients_.end() || !intents->second.is_complete) return true;
-  const auto mode = intents->second.modes.find({request.inode, request.family});
-  return mode != intents->second.modes.end() && std::max(mode->second, request.mode) == TokenMode::kWrite;
+  const LockedFile file{request.inode, request.family};
+  const ClientIntents* const intents = find_complete_intents(client);
+  if (intents == nullptr) {
+    const std::optional<uint64_t> filter = membership_.get_view().members.at(client).lock_filter;
+    return !filter || (get_lock_filter_bits(file) & ~*filter) == 0;
+  }
+  const auto mode = intents->modes.find(file);
+  return mode != intents->modes.end() && std::max(mode->second, request.mode) == TokenMode::kWrite;
 }
 
 }  // namespace gyrefs::token

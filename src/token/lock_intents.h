@@ -49,13 +49,16 @@ class IntentClient {
   TaskGroup tasks_;
 };
 
-// One manager's copy of the intents of all nodes.
+// One manager's copy of the intents of all nodes. It stores a filter of those of each lapsed node in the
+// cluster record, for the managers that join later.
 class IntentTable {
  public:
+  IntentTable(const Environment& environment, cluster::Membership& membership);
+
   // Applies a kIntent or a kIntentsComplete.
   void apply_message(Incarnation client, const TokenMessage& message);
   void remove_clients(const std::function<bool(Incarnation)>& is_removed);
-  // False if no lock of `client` can conflict with `request`.
+  // False if no lock of the lapsed member `client` can conflict with `request`.
   bool may_conflict(Incarnation client, const TokenMessage& request) const;
 
  private:
@@ -64,7 +67,14 @@ class IntentTable {
     std::map<LockedFile, TokenMode> modes;
   };
 
+  // Returns nullptr unless this manager has all intents of `client`.
+  const ClientIntents* find_complete_intents(Incarnation client) const;
+  Task<> store_lock_filters();
+
+  Runtime& runtime_;
+  cluster::Membership& membership_;
   std::map<Incarnation, ClientIntents> clients_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::token

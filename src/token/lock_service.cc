@@ -43,6 +43,7 @@ LockService::LockService(const Environment& environment, cluster::Membership& me
                          rpc::RpcServer& server)
     : environment_(environment),
       shards_(environment, membership, server, StreamEndpoint::kLockServer, *this),
+      intents_(environment, membership),
       tasks_(environment.tasks) {}
 
 std::vector<WaiterDescription> LockService::list_waiters() const {

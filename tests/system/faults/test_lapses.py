@@ -167,3 +167,23 @@ def test_lapsed_node_resumes_beside_a_refused_repair(make_cluster):
         cluster.resume("node-1")
         has_resumed = is_successful(os.write, descriptor, b"data")
     assert (repair.returncode, has_resumed) == (1, True)
+
+
+def test_lock_after_the_restart_of_a_manager_waits_for_no_unrelated_lapse(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration=SHORT_LEASE,
+                           expulsion_timeout=None)
+
+    def is_node_lapsed():
+        report = json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
+        return any((member["name"], member["state"]) == ("node-0", "lapsed") for member in report["members"])
+
+    cluster.pause("node-0")
+    try:
+        # The commit of the lock filter precedes the last step of the recovery.
+        wait_until(lambda: "recovered node-0" in cluster.read_logs()["manager-0"])
+        cluster.restart("manager-0")
+        with open_descriptor(cluster.mounts[1] / "file") as descriptor:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        assert is_node_lapsed()
+    finally:
+        cluster.resume("node-0")

@@ -1,15 +1,13 @@
 """Open bugs of locks and of write-only files. Each test asserts the result of a local disk."""
 
 import fcntl
-import json
 import os
 import resource
 import struct
 import time
 
 import pytest
-from fault_support import SHORT_LEASE
-from harness import MIB, open_descriptor, run_gyrefs, wait_until
+from harness import MIB, open_descriptor, wait_until
 from known_issue_support import is_successful, mark_known_issue
 from lock_owners_support import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
 from system_calls import get_cached_size
@@ -86,23 +84,3 @@ def test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_w
             fcntl.lockf(contender, fcntl.LOCK_UN, 1)
             process.run_statements("first_waiter.join()")
             wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)
-
-
-@mark_known_issue("a new lock server does not know the locks of a lapsed node", strict=True)
-def test_lock_after_the_restart_of_a_manager_waits_for_no_unrelated_lapse(make_cluster):
-    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lease_duration=SHORT_LEASE,
-                           expulsion_timeout=None)
-
-    def is_node_lapsed():
-        report = json.loads(run_gyrefs("status", cluster.config_path, "--json", check=False).stdout)
-        return any((member["name"], member["state"]) == ("node-0", "lapsed") for member in report["members"])
-
-    cluster.pause("node-0")
-    try:
-        wait_until(is_node_lapsed)
-        cluster.restart("manager-0")
-        with open_descriptor(cluster.mounts[1] / "file") as descriptor:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        assert is_node_lapsed()
-    finally:
-        cluster.resume("node-0")

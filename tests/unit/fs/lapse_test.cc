@@ -364,6 +364,22 @@ TEST_F(LapseTest, NewLockServerDefersOnlyTheRequestsThatMayConflictWithALapsedNo
   get_standby().restart();
 }
 
+TEST_F(LapseTest, ManagerThatJoinsDuringALapseDefersOnlyTheLockedFiles) {
+  const InodeId unlocked = metanode_.create_file("unlocked");
+  ASSERT_OK(node_.run(make_lock(node_, inode_)));
+  const auto conflicting_request = make_lock(observer_, inode_);
+  const auto unrelated_request = make_lock(metanode_, unlocked);
+  begin_lapse();
+  restart_managers();
+  const auto conflicting_attempt = observer_.start(conflicting_request);
+  const auto unrelated_attempt = metanode_.start(unrelated_request);
+  simulator_.run_for(12s);
+  EXPECT_EQ(*unrelated_attempt, Status());
+  EXPECT_FALSE(conflicting_attempt->has_value());
+  end_isolation();
+  EXPECT_ERROR(EAGAIN, wait_for_result(conflicting_attempt));
+}
+
 TEST_F(LapseTest, LockWaitsUntilTheNextServerHasItsIntent) {
   const InodeId locked = create_file_of_standby();
   const auto request = make_lock(node_, locked);
