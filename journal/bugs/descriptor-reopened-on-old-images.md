@@ -9,9 +9,16 @@ To end the daemon instead would also cover working directories and `O_PATH` desc
 
 It costs nothing in a cluster that keeps its disks. `test_descriptors_after_restore.py` fails with release 0.5.0, where the descriptor reads the old contents.
 
-## What remains
+## The daemon spun
 
 The first version of the test truncated the file before the restore, and hung for 10 minutes, with release 0.5.0 too. `perf` showed the event loop in `handle_getattr`, which repeats its fetch while the node id
-has a newer generation than the result. Old images never reach that generation, so the daemon spins, and only its end frees the callers. Every node id would have to be dropped after a change of the history,
-or the daemon would have to exit. Neither is built. The manual's restore, which stops all nodes first, is not affected.
-`test_running_node_reads_a_file_that_was_truncated_after_the_images` is an expected failure.
+has a newer generation than the result. Old images never reach that generation, so the daemon spun, and only its end freed the callers. A `chmod` after the images had the same effect, also on a directory.
+
+`NodeTable::retire_nodes` now follows each change of the history. The id of a file is superseded, and requests for it give ESTALE, so the kernel looks up a new one.
+A directory keeps its id, because a new one would detach the mounts below it, and forgets its generation and permission version.
+
+`test_running_node_shows_the_size_and_modes_of_the_images` replaces the expected failure, and times out with the earlier program.
+
+## Left
+
+A working directory keeps its inode number, which may name another directory in the other history. The manual's restore, which stops all nodes first, is not affected.

@@ -47,4 +47,3 @@ These follow from the code, and have no test.
 
 - A candidate has the history of its last committed view. If all disks are swapped between its read of the record and its first commit, which must follow within 2 s, that commit is not refused.
 - A stamp that is older than all 32 listed terms counts as a predecessor.
-- A node reopens its read-only descriptors by inode number, also in another history.

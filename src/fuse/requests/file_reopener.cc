@@ -69,6 +69,7 @@ void FileReopener::fail_files_of_other_history() {
   const uint64_t change_count = context_.node.get_history_change_count();
   if (std::exchange(history_change_count_, change_count) == change_count) return;
   incarnation_ = kNoIncarnation;
+  context_.entries.retire_nodes();
   // The numbers of incarnations can recur too.
   for (const auto& entry : context_.files.get_files()) {
     OpenFileTable::OpenFile& file = *context_.files.find_file(entry.first);
@@ -107,6 +108,13 @@ Task<bool> FileReopener::wait_for_refresh(const Request& request, TimePoint dead
 
 Task<Status> FileReopener::admit_request(const Request& request) {
   CO_RETURN_IF_ERROR(co_await context_.lock_holders.admit_request(request));
+  fail_files_of_other_history();
+  // The kernel then looks up the path again. Reads and writes get the EIO of their handle.
+  if (request.node->is_of_other_history &&
+      request.has_opcode(FUSE_OPEN, FUSE_GETATTR, FUSE_SETATTR, FUSE_READLINK, FUSE_GETXATTR, FUSE_LISTXATTR,
+                         FUSE_SETXATTR, FUSE_REMOVEXATTR)) {
+    co_return make_error(ESTALE);
+  }
   if (co_await wait_for_refresh(request,
                                 request.cancellation != nullptr ? TimePoint::max() : request.deadline))
     co_return Status();

@@ -55,7 +55,8 @@ class FileReopener {
   }
 
  private:
-  // Makes all open files fail for good if fs::Node::get_history_change_count has risen.
+  // Makes all open files fail for good, and retires the node ids, if fs::Node::get_history_change_count has
+  // risen.
   void fail_files_of_other_history();
   Task<Status> admit_request(const Request& request);
   // For a SETLKW, which waits without a timeout, and fails with EINTR after its cancellation.

@@ -1,7 +1,9 @@
 """A node that keeps running while all disks are replaced by old images."""
 
 import errno
+import os
 import shutil
+import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
@@ -13,6 +15,23 @@ SERVERS = [f"block-server-{index}" for index in range(3)]
 PROCESSES = [*SERVERS, "manager-0"]
 
 
+def restart_servers(cluster, image_directory, copy_disk):
+    cluster.kill(*PROCESSES)
+    for name in SERVERS:
+        copy_disk(cluster.get_disk_path(name), image_directory / name)
+    for name in PROCESSES:
+        cluster.start(name)
+    command = ["sh", "-c", 'until cat "$0"; do sleep 0.1; done', cluster.mounts[0] / "file"]
+    with subprocess.Popen(command) as reader:
+        try:
+            reader.wait(40)
+        except subprocess.TimeoutExpired:
+            reader.kill()
+            # Only this ends a request that the daemon never answers.
+            cluster.kill("node-0")
+            raise
+
+
 @pytest.mark.fixed_expulsion_timeout
 def test_read_only_descriptor_is_not_reopened_on_another_history(make_cluster, tmp_path):
     cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB",
@@ -20,23 +39,39 @@ def test_read_only_descriptor_is_not_reopened_on_another_history(make_cluster, t
     path = cluster.mounts[0] / "file"
     path.write_text("old")
 
-    def restart_servers(copy_disk):
-        cluster.kill(*PROCESSES)
-        for name in SERVERS:
-            copy_disk(cluster.get_disk_path(name), tmp_path / name)
-        for name in PROCESSES:
-            cluster.start(name)
-        wait_until(lambda: is_successful(path.read_text))
-
     def overwrite_file():
         with path.open("r+") as file:
             file.write("new")
 
     with Interpreter(cluster.mounts[0]) as reader:
         reader.run_statements("file = os.open(f'{root}/file', os.O_RDONLY)")
-        restart_servers(shutil.copy)
+        restart_servers(cluster, tmp_path, shutil.copy)
         wait_until(lambda: is_successful(overwrite_file))
         reader.run_statements("assert os.pread(file, 3, 0) == b'new'")
-        restart_servers(lambda disk, image: shutil.copy(image, disk))
+        restart_servers(cluster, tmp_path, lambda disk, image: shutil.copy(image, disk))
         assert path.read_text() == "old"
         assert reader.get_error("os.pread(file, 3, 0)") == errno.EIO
+
+
+@pytest.mark.fixed_expulsion_timeout
+def test_running_node_shows_the_size_and_modes_of_the_images(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB",
+                           lease_duration=SHORT_LEASE)
+    root = cluster.mounts[0]
+    paths = [root, root / "directory", root / "file"]
+    (root / "directory").mkdir()
+    (root / "file").write_text("old")
+    old_modes = [path.stat().st_mode for path in paths]
+
+    def change_inodes():
+        (root / "file").write_text("longer")
+        for path in paths:
+            path.chmod(0o700)
+            os.utime(path, (1, 1))
+
+    restart_servers(cluster, tmp_path, shutil.copy)
+    wait_until(lambda: is_successful(change_inodes))
+    restart_servers(cluster, tmp_path, lambda disk, image: shutil.copy(image, disk))
+    assert (root / "file").read_text() == "old"
+    assert (root / "file").stat().st_size == 3
+    assert [path.stat().st_mode for path in paths] == old_modes
