@@ -39,6 +39,7 @@ void DamageReport::merge(const DamageReport& other) {
   are_all_inodes_suspect |= other.are_all_inodes_suspect || suspect_inodes.size() > kMaxSuspectInodeCount;
   if (are_all_inodes_suspect) suspect_inodes.clear();
   needs_repair |= other.needs_repair;
+  are_directories_suspect |= other.are_directories_suspect;
 }
 
 }  // namespace gyrefs::cluster

@@ -38,6 +38,8 @@ struct DamageReport {
   bool are_all_inodes_suspect = false;
   // The cluster record was lost or outdated, or a repair has not finished.
   bool needs_repair = false;
+  // A metadata log may be lost, so the suspect directories may lack entries.
+  bool are_directories_suspect = false;
 };
 
 }  // namespace gyrefs::cluster

@@ -117,6 +117,7 @@ proto::ClusterDamage encode_damage_report(const DamageReport& damage) {
   message.set_suspect_epoch(damage.suspect_epoch);
   message.mutable_suspect_inodes()->Add(damage.suspect_inodes.begin(), damage.suspect_inodes.end());
   message.set_are_all_inodes_suspect(damage.are_all_inodes_suspect);
+  message.set_are_directories_suspect(damage.are_directories_suspect);
   message.set_needs_repair(damage.needs_repair);
   return message;
 }
@@ -127,7 +128,8 @@ DamageReport decode_damage_report(const proto::ClusterDamage& message) {
           .suspect_epoch = message.suspect_epoch(),
           .suspect_inodes = {message.suspect_inodes().begin(), message.suspect_inodes().end()},
           .are_all_inodes_suspect = message.are_all_inodes_suspect(),
-          .needs_repair = message.needs_repair()};
+          .needs_repair = message.needs_repair(),
+          .are_directories_suspect = message.are_directories_suspect()};
 }
 
 proto::ClusterViewDelta encode_view_delta(const ClusterView& base, const ClusterView& view) {

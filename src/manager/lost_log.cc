@@ -41,6 +41,9 @@ Task<> record_lost_log(const fs::NodeContext& context, Incarnation member, Epoch
     damage.are_all_inodes_suspect = !co_await collect_writable_inodes(context, member, damage.suspect_inodes);
   const bool has_suspects = damage.are_all_inodes_suspect || !damage.suspect_inodes.empty();
   if (has_suspects && GYREFS_GUARD(suspect_inodes)) damage.suspect_epoch = fence_epoch;
+  // The write log is replayed after the metadata log, and has no change of a directory.
+  damage.are_directories_suspect =
+      has_suspects && view.get_state(member) < cluster::MemberState::kMetadataReplayed;
   co_await cluster::update_damage_report(context.runtime, context.membership, std::move(damage));
   // Every lease that is valid afterwards came with a view that has the report.
   if (has_suspects) co_await context.runtime.sleep_for(add_drift_margin(context.config.lease_duration));

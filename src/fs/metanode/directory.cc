@@ -20,9 +20,14 @@ Task<Result<bool>> is_directory_empty(const LockedInode& directory) {
   co_return is_empty;
 }
 
-Status check_entry_reply(const LockedInode& inode, const proto::ReadEntriesRequest& request,
-                         const proto::ReadEntriesReply& reply) {
-  if (reply.keys().empty() && inode.record.is_damaged() && request.begin() < make_end_key(KeyPrefix::kName))
+Status check_entry_reply(const cluster::DamageReport& damage, const LockedInode& inode,
+                         const proto::ReadEntriesRequest& request, const proto::ReadEntriesReply& reply) {
+  if (!reply.keys().empty() || request.begin() >= make_end_key(KeyPrefix::kName)) return {};
+  // If all directories were suspect, no file could be created until the repair.
+  const bool is_suspect = damage.are_directories_suspect && !damage.are_all_inodes_suspect &&
+                          S_ISDIR(inode.record.mode()) &&
+                          damage.is_suspect(inode.get_id(), inode.record.content_epoch());
+  if (inode.record.is_damaged() || (is_suspect && GYREFS_GUARD(suspect_directory)))
     return make_error(EIO, fmt::format("directory {} may have lost entries", inode.get_id()));
   return {};
 }

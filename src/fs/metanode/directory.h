@@ -14,8 +14,8 @@ Task<Result<OptionalEntry>> find_entry(const LockedInode& directory, std::string
 Task<Result<bool>> is_directory_empty(const LockedInode& directory);
 // The absence of a name, or the end of a listing, is no answer if entries may be lost. It then fails with
 // EIO.
-Status check_entry_reply(const LockedInode& inode, const proto::ReadEntriesRequest& request,
-                         const proto::ReadEntriesReply& reply);
+Status check_entry_reply(const cluster::DamageReport& damage, const LockedInode& inode,
+                         const proto::ReadEntriesRequest& request, const proto::ReadEntriesReply& reply);
 
 // Both update the times, and the link count of the directory for a subdirectory. They leave the link count of
 // the child to the caller. A `cookie` of 0 places the entry at the end of the listing.

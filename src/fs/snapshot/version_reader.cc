@@ -147,7 +147,7 @@ Task<Status> read_snapshot_entries(const LockedInode& inode, const proto::ReadSn
     reply.add_keys(std::move(entry->key));
     if (!query.omit_values()) reply.add_values(std::move(entry->value));
   }
-  co_return check_entry_reply(inode, query, reply);
+  co_return check_entry_reply(cluster::DamageReport(), inode, query, reply);
 }
 
 }  // namespace

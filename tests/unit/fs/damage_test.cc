@@ -224,6 +224,31 @@ TEST_F(DamageTest, LostLogOfAManagerHoldsNoAcknowledgedChange) {
   EXPECT_EQ(observer_.read_file(intact_), "intact");
 }
 
+TEST_F(DamageTest, LostMetadataLogHidesNoMissingEntry) {
+  const InodeId other = create_inode(creator_, kRootInode, "other", S_IFDIR);
+  const InodeId directory = create_inode(creator_, kRootInode, "directory", S_IFDIR);
+  create_inode(creator_, directory, "stored", S_IFREG);
+  unmount_creator();
+  const Incarnation incarnation = writer_.get_incarnation();
+  // A later change of `directory` would show the gap, and make it a damaged directory.
+  create_inode(writer_, directory, "lost", S_IFREG);
+  const auto lost_blocks = observer_.list_blocks(block::KeySpace::kMetadataLog, incarnation);
+  for (const std::string name : {"second", "third"}) create_inode(writer_, kRootInode, name, S_IFREG);
+  writer_.get_process().crash();
+  ASSERT_THAT(lost_blocks, testing::Not(IsEmpty()));
+  for (const block::BlockKey key : lost_blocks) observer_.erase_block(key);
+  wait_until([&] { return get_view().get_state(incarnation) == cluster::MemberState::kRecovered; });
+  ASSERT_THAT(get_view().damage.damaged_logs, ElementsAre(incarnation));
+  TestNode& node = mount_node();
+  EXPECT_OK(look_up(node, directory, "stored").status());
+  EXPECT_ERROR(EIO, look_up(node, directory, "lost"));
+  EXPECT_ERROR(ENOENT, look_up(node, other, "absent"));
+  EXPECT_THAT(check_unmounted(false).damaged_files,
+              testing::Contains(match_file("/directory", Kind::kSuspect)));
+  expect_repair_succeeds();
+  EXPECT_ERROR(ENOENT, look_up(mount_node(), directory, "absent"));
+}
+
 // `file_` has 200 inline runs in many pages.
 class PageDamageTest : public DamageTest {
  protected:
