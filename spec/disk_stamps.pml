@@ -3,7 +3,8 @@
  * disks are restored once from earlier images. See README.md.
  *
  * Guards: -DNO_OUTDATED_CHECK, -DNO_LASTING_VERDICT, -DNO_DOWN_DISK_WAIT, -DNO_START_ORDER, -DNO_WITNESS_LEASE,
- * -DNO_TERM_ID, -DNO_RENEWAL_CHECK, -DNO_DURABLE_ACKNOWLEDGEMENT, -DNO_TRUE_CONFIRMATION.
+ * -DNO_TERM_ID, -DNO_RENEWAL_CHECK, -DNO_DURABLE_ACKNOWLEDGEMENT, -DNO_TRUE_CONFIRMATION,
+ * -DNO_STORED_VERDICT.
  * Rejected rule: -DNO_WAIT_AFTER_CLEAN_STOP.
  */
 
@@ -36,6 +37,8 @@ byte state[DISK_COUNT];
 byte stored_stamp[DISK_COUNT];
 byte record_stamp[DISK_COUNT];
 byte outdated_disks;
+/* The disks that have stored that verdict. */
+byte stored_verdicts;
 byte image_stamp[DISK_COUNT];
 byte image_record[DISK_COUNT];
 byte restored_disks;
@@ -157,7 +160,10 @@ inline mark_outdated(disk) {
   byte expected_value = restored_disks;
   assert(HAS(expected_value, disk));
   expected_value = 0;
-  outdated_disks = outdated_disks | BIT(disk)
+  outdated_disks = outdated_disks | BIT(disk);
+#ifndef NO_STORED_VERDICT
+  stored_verdicts = (COUNT(outdated_disks) > 1 -> outdated_disks : stored_verdicts)
+#endif
 }
 
 /* A manager without a term compares the stamps of the running block servers. Its timeout may end at any time. */
@@ -165,6 +171,7 @@ inline judge_without_leader(disk) {
   find_newest_reported_stamp();
 #ifdef NO_LASTING_VERDICT
   outdated_disks = outdated_disks & ~BIT(disk);
+  stored_verdicts = 0;
 #endif
   if
   :: SELECT(IS_DIVERGED) != 0 -> assert(restored_disks != 0)
@@ -176,7 +183,8 @@ inline judge_without_leader(disk) {
     :: else ->
       if
       :: !HAS(outdated_disks, disk) &&
-         (SELECT(IS_WITNESS) != 0 || COUNT(SELECT(IS_RUNNING)) >= 2 && !WAITS_FOR_UP_DISKS(disk)) ->
+         (SELECT(IS_WITNESS) != 0 || COUNT(SELECT(IS_RUNNING)) >= 2 && !WAITS_FOR_UP_DISKS(disk) &&
+          (!HAS(stored_verdicts, disk) || SELECT(IS_RUNNING) == ALL_DISKS)) ->
         state[disk] = STARTED
       /* With all block servers running, a current disk waits at most for the start of the up disks. */
       :: else -> assert(HAS(outdated_disks, disk) || SELECT(IS_RUNNING) != ALL_DISKS || WAS_DOWN(newest, disk))
@@ -231,9 +239,10 @@ end:
        assert(IS_ANCESTOR(finished_version, leader_stamp));
        finished_version = 0;
        stored_stamp[disk] = leader_stamp;
+       stored_verdicts = stored_verdicts & ~BIT(disk);
        state[disk] = LEASED
      }
-  /* The verdict OUTDATED is in memory, so a block server that should have it does not stop. */
+  /* A restored disk that has been compared stops only in the power loss below. */
   :: d_step {
        IS_RUNNING(disk) && !HAS(compared_disks, disk) && stop_count < MAX_STOP_COUNT;
        stop_count++;
@@ -260,6 +269,13 @@ end:
        }
        is_confirmed = false;
        issue_stamp()
+     }
+  /* A power loss, after two restored disks have got their verdicts. */
+  :: d_step {
+       leader_stamp == NO_LEADER && COUNT(outdated_disks) > 1 && stop_count < MAX_STOP_COUNT;
+       for (disk_index : 0 .. DISK_COUNT - 1) { state[disk_index] = STOPPED }
+       stop_count++;
+       outdated_disks = 0
      }
   :: d_step { leader_stamp != NO_LEADER && stamp_count < stamp_limit; newest = leader_stamp; issue_stamp() }
   od

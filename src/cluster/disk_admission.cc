@@ -42,7 +42,7 @@ void WaitingDiskService::set_cause(std::optional<proto::DiskWait::Cause> cause) 
   if (std::exchange(cause_, cause) == cause || !cause) return;
   environment_.count_event(fmt::format("probe_disk_{}", describe_wait_cause(*cause)));
   environment_.count_event("probe_disk_waits_for_admission");
-  environment_.logger.warn("the disk of {} is {}, and stays unchanged: {}", name_,
+  environment_.logger.warn("the disk of {} is {}, and keeps its contents: {}", name_,
                            describe_wait_cause(*cause), explain_wait(environment_.config, *cause));
 }
 

@@ -25,6 +25,7 @@ Result<StampRegistry::Report> StampRegistry::decode_report(const StampRequest& r
   ASSIGN_OR_RETURN(report.server, decode_disk_entry(request.server()));
   report.state = request.state();
   report.is_confirmed = request.is_confirmed();
+  report.has_outdated_verdict = request.has_outdated_verdict();
   if (request.has_disk()) report.disk = request.disk();
   report.stamp = block::decode_stamp(request.stamp());
   report.is_unidentified = report.state == StampRequest::WAITING && request.fence_epoch() != 0 &&
@@ -76,6 +77,10 @@ Task<Result<StampReply>> StampRegistry::judge_without_leader(const StampRequest&
   const TimePoint deadline = runtime.get_time() + get_stamp_report_interval(timing_);
   while (true) {
     reply.set_verdict(judge_report(report));
+    // Fewer outdated disks cannot form a majority, and stay unchanged.
+    reply.set_must_store_verdict(reply.verdict() == StampReply::OUTDATED &&
+                                 compare_reports().outdated_group_count >
+                                     environment_.config.fault_tolerance);
     if (reply.verdict() == StampReply::CURRENT || runtime.get_time() >= deadline) co_return reply;
     co_await runtime.sleep_for(timing_.retry_interval);
   }
@@ -135,14 +140,17 @@ void StampRegistry::count_reports(Comparison& comparison) const {
   const Config& config = environment_.config;
   std::set<std::string_view> names;
   std::set<std::string_view> groups;
+  std::set<std::string_view> outdated_groups;
   std::set<DiskId> disks;
   for (const auto& [address, entry] : reports_) {
     const Report& report = entry.report;
     names.insert(report.server.name);
+    comparison.has_blank_disk |= report.state == StampRequest::BLANK;
     const StampVerdict verdict = compare_stamps(report, comparison.newest);
     if (verdict == StampReply::FOREIGN) continue;
     groups.insert(report.server.failure_group);
     if (report.disk) disks.insert(*report.disk);
+    if (verdict == StampReply::OUTDATED) outdated_groups.insert(report.server.failure_group);
     if (verdict != StampReply::CURRENT) continue;
     comparison.has_witness |= report.state == StampRequest::LEASED;
     comparison.has_waiting_up_disk |=
@@ -153,6 +161,7 @@ void StampRegistry::count_reports(Comparison& comparison) const {
       [&](const BlockServerConfig& server) { return server.is_removed || names.contains(server.name); });
   comparison.has_every_up_disk = std::ranges::includes(disks, comparison.newest.up_disks);
   comparison.group_count = groups.size();
+  comparison.outdated_group_count = outdated_groups.size();
 }
 
 const StampRegistry::Comparison& StampRegistry::compare_reports() {
@@ -197,6 +206,10 @@ StampVerdict StampRegistry::judge_report(const Report& report) {
   if (!comparison.conflict.empty())
     return comparison.is_conflict_certain ? StampReply::UNCONFIRMED : StampReply::PENDING;
   if (comparison.has_witness) return StampReply::CURRENT;
+  // The verdict ends if the disk that has proven it is restored too.
+  if (report.has_outdated_verdict && (!comparison.has_every_server || comparison.has_blank_disk) &&
+      GYREFS_GUARD(stored_verdict))
+    return StampReply::UNCONFIRMED;
   if (!comparison.has_every_server || !comparison.has_every_up_disk) {
     const TimePoint now = environment_.runtime.get_time();
     // The missing disks may need a leader to return, for example at a new address.

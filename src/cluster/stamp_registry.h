@@ -45,6 +45,8 @@ class StampRegistry {
     bool is_unidentified = false;
     // The administrator has stated that no running disk was restored from an image.
     bool is_confirmed = false;
+    // The disk was found outdated, possibly by a disk that is absent now.
+    bool has_outdated_verdict = false;
 
     bool operator==(const Report&) const = default;
   };
@@ -63,12 +65,14 @@ class StampRegistry {
     // A block server that has had a lease since its start cannot have been rolled back.
     bool has_witness = false;
     bool has_every_server = false;
+    bool has_blank_disk = false;
     // Every disk that `newest` lists as up has reported.
     bool has_every_up_disk = false;
     // One of those is current, and has not started yet.
     bool has_waiting_up_disk = false;
     // Of the reports that are not foreign.
     size_t group_count = 0;
+    size_t outdated_group_count = 0;
   };
 
   static Result<Report> decode_report(const proto::ReportStampRequest& request);

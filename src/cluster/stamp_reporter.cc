@@ -39,7 +39,7 @@ Task<Status> StampReporter::wait_as_blank_disk(rpc::RpcServer& server) {
 }
 
 Task<Result<bool>> StampReporter::wait_until_cleared(rpc::RpcServer& server,
-                                                     const block::BlockServer& block_server) {
+                                                     block::BlockServer& block_server) {
   block_server_ = &block_server;
   start_reports();
   if (state_ == proto::ReportStampRequest::BLANK) {
@@ -94,6 +94,7 @@ proto::ReportStampRequest StampReporter::make_report() const {
   if (block_server_ == nullptr) return request;
   if (block_server_->has_had_lease()) request.set_state(proto::ReportStampRequest::LEASED);
   request.set_fence_epoch(block_server_->get_fence_epoch());
+  request.set_has_outdated_verdict(block_server_->has_outdated_verdict());
   *request.mutable_stamp() = block::encode_stamp(block_server_->get_stamp());
   return request;
 }
@@ -129,6 +130,9 @@ void StampReporter::record_reply(size_t manager_index, const proto::ReportStampR
   // one.
   is_proven_outdated_ |= reply.verdict() == proto::ReportStampReply::OUTDATED &&
                          !block_server_->get_stamp().is_empty() && GYREFS_GUARD(lasting_verdict);
+  if (reply.must_store_verdict() && is_proven_outdated_ && state_ == proto::ReportStampRequest::WAITING &&
+      !block_server_->has_outdated_verdict())
+    tasks_.spawn(block_server_->store_outdated_verdict());
   if (reply.is_leader()) {
     refusal_.Update(check_leader_reply(reply));
     if (refusal_.ok() && reply.verdict() != proto::ReportStampReply::DIVERGED)

@@ -26,7 +26,7 @@ class StampReporter {
   // Reports the stamp of `block_server`, which must outlive this object, from now on. Returns once that
   // server may start: with false if its disk is current, and with true if it is outdated and has been
   // admitted.
-  Task<Result<bool>> wait_until_cleared(rpc::RpcServer& server, const block::BlockServer& block_server);
+  Task<Result<bool>> wait_until_cleared(rpc::RpcServer& server, block::BlockServer& block_server);
   // Returns the cause once the leader has refused the disk. The process must then exit.
   Task<Status> wait_for_refusal();
 
@@ -45,7 +45,7 @@ class StampReporter {
   const LeaseTiming timing_;
   rpc::RpcClient& rpc_;
   const size_t config_index_;
-  const block::BlockServer* block_server_ = nullptr;
+  block::BlockServer* block_server_ = nullptr;
   proto::ReportStampRequest::State state_ = proto::ReportStampRequest::WAITING;
   // Indexed like Config::managers: the verdict of the last reply, or PENDING after a failed call.
   std::vector<StampVerdict> verdicts_;

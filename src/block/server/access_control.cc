@@ -30,6 +30,7 @@ Task<> AccessControl::load_fence_table() {
             {stored.active().begin(), stored.active().end()},
             decode_stamp(stored.stamp())};
   applied_table_ = table_;
+  has_outdated_verdict_ = stored.is_outdated();
   if (stored.epoch() != 0) environment_.disk_directory.set_instance_id(stored.instance_id());
 }
 
@@ -38,9 +39,18 @@ void AccessControl::store_fence_table() {
   stored.set_epoch(table_.epoch);
   stored.set_instance_id(environment_.disk_directory.get_instance_id().value_or(0));
   stored.set_next_incarnation(table_.next_incarnation);
+  stored.set_is_outdated(has_outdated_verdict_);
   stored.mutable_active()->Add(table_.active.begin(), table_.active.end());
   if (!table_.stamp.is_empty()) *stored.mutable_stamp() = encode_stamp(table_.stamp);
   store_.write_local(kFenceTableKey, stored.SerializeAsString());
+}
+
+Task<> AccessControl::store_outdated_verdict() {
+  const Epoch epoch = table_.epoch;
+  co_await store_.wait_for_space();
+  if (table_.epoch != epoch || std::exchange(has_outdated_verdict_, true)) co_return;
+  store_fence_table();
+  co_await store_.flush();
 }
 
 Task<> AccessControl::apply_fence_table(FenceTable table) {
@@ -48,6 +58,7 @@ Task<> AccessControl::apply_fence_table(FenceTable table) {
   co_await store_.wait_for_space();
   if (table.epoch > table_.epoch) {
     table_ = table;
+    has_outdated_verdict_ = false;
     store_fence_table();
   }
   // Accepted writes of versioned blocks precede the table in the log.

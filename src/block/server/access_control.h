@@ -33,6 +33,9 @@ class AccessControl {
   Task<> load_fence_table();
   void store_fence_table();
   Task<> apply_fence_table(FenceTable table);
+  // The next fence table removes that verdict.
+  Task<> store_outdated_verdict();
+  bool has_outdated_verdict() const { return has_outdated_verdict_; }
   const FenceTable& get_fence_table() const { return table_; }
   Epoch get_fence_epoch() const { return applied_table_.epoch; }
   const DiskStamp& get_durable_stamp() const { return applied_table_.stamp; }
@@ -59,6 +62,7 @@ class AccessControl {
   FenceTable applied_table_;
   Lease lease_{environment_.runtime};
   bool has_had_lease_ = false;
+  bool has_outdated_verdict_ = false;
   Condition lease_extended_;
   IntrusiveList<AcceptedWrite> accepted_writes_;
   Condition write_finished_;

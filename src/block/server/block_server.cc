@@ -190,6 +190,10 @@ Epoch BlockServer::get_fence_epoch() const { return components_->access.get_fenc
 
 const DiskStamp& BlockServer::get_stamp() const { return components_->access.get_durable_stamp(); }
 
+Task<> BlockServer::store_outdated_verdict() { return components_->access.store_outdated_verdict(); }
+
+bool BlockServer::has_outdated_verdict() const { return components_->access.has_outdated_verdict(); }
+
 void BlockServer::extend_lease(TimePoint deadline) { components_->access.extend_lease(deadline); }
 
 void BlockServer::start_disk_probes() { components_->tasks.spawn(components_->run_disk_probes()); }

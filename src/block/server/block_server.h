@@ -36,6 +36,9 @@ class BlockServer {
   Epoch get_fence_epoch() const;
   // Returns the stamp of the last fence table that is durable.
   const DiskStamp& get_stamp() const;
+  // Records on the disk that a manager has found it outdated, until its next fence table.
+  Task<> store_outdated_verdict();
+  bool has_outdated_verdict() const;
   // Serves nodes until `deadline`. The caller has applied the current fence table.
   void extend_lease(TimePoint deadline);
 

@@ -183,6 +183,35 @@ TEST_F(DiskStampTest, OneCurrentDiskPreventsAStartOnOutdatedImages) {
   expect_original_disks_to_serve();
 }
 
+TEST_F(DiskStampTest, VerdictOutlastsARestartWithoutTheCurrentDisk) {
+  create_cluster(6);
+  roll_back({0, 1, 2, 3, 4});
+  start_cluster(list_all_disks());
+  ASSERT_FALSE(has_leader());
+  stop_cluster();
+  start_cluster({0, 1, 2, 3, 4});
+  EXPECT_FALSE(has_leader());
+  EXPECT_ERROR(ETIMEDOUT, confirm_disks());
+  expect_original_disks_to_serve();
+}
+
+TEST_F(DiskStampTest, RestoreOfTheLastDiskEndsTheStoredVerdicts) {
+  create_cluster(3);
+  roll_back({0, 1, 2});
+  const SimulatedDisk::Snapshot last_image = cluster_->disks[2]->take_snapshot();
+  cluster_->disks[2]->restore_snapshot(images_.at(2));
+  start_cluster(list_all_disks());
+  ASSERT_FALSE(has_leader());
+  stop_cluster();
+  cluster_->disks[2]->restore_snapshot(last_image);
+  start_cluster(list_all_disks());
+  EXPECT_EQ(read_file(), "old");
+  stop_cluster();
+  start_cluster({0, 1});
+  EXPECT_EQ(read_file(), "old");
+  EXPECT_EQ(get_counter("probe_metadata_loss"), 0);
+}
+
 TEST_F(DiskStampTest, LateCurrentDiskStopsTheLeaderOfOutdatedImages) {
   create_cluster(6);
   roll_back({0, 1, 2, 3, 4});
