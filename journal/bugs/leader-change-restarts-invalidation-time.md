@@ -22,10 +22,19 @@ Committing the elapsed time alone would be unsafe, because a renewal that the ne
 
 A node that returns within its invalidation time now lapses and resumes, as in release 0.5.0. Each change of the leader repeats up to 1 s of the wait.
 
-## Left
+## The delay of other fences
 
-The delay of other fences stays. A member without a lease could be exempt from acknowledging a fence, but it may still apply a fenced node's request, and we have not shown that to be safe.
+A fence waited for the acknowledgement of every active member, and a silent node stays active during its invalidation time.
+
+| Option | Verdict |
+|---|---|
+| Exempt each member without a lease | It could still log a fenced node's request, for up to 17 s after the recovery of that node. |
+| Expel it at once, and delay only its recovery | Notices of sizes and names omit an expelled node, whose mappings would then be stale. |
+| **Omit it from the fence tables once the rest of its wait is committed, and exempt it when they are applied** | Chosen. No term renews its lease, so it answers nothing, and it can store nothing. |
+
+That costs one more fence table for each such node.
 
 ## Tests
 
 `test_write_outlasts_restarts_of_the_leader_behind_a_silent_node` was an expected failure. `InvalidationTimeTest.NextLeadersWaitOnlyForTheRestOfTheGrantedTime` fails without the guard `remaining_invalidation_time`.
+`SilentNodeDelaysNoFenceOfAnotherMember` fails without either of the guards `fence_beside_silent_member` and `silent_member_disk_fence`. `simulate --invalidation-times` covers both with random faults.

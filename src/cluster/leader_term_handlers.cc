@@ -142,7 +142,9 @@ Task<Result<proto::RenewDiskLeaseReply>> LeaderTerm::handle(const proto::RenewDi
   fence.set_epoch(view_.epoch);
   fence.set_next_incarnation(view_.next_incarnation);
   *fence.mutable_stamp() = block::encode_stamp(view_.stamp);
-  for (const auto& [incarnation, lease] : leases_.get_members()) fence.add_active(incarnation);
+  for (const auto& [incarnation, lease] : leases_.get_members()) {
+    if (lease.disk_fence_epoch == 0 || !GYREFS_GUARD(silent_member_disk_fence)) fence.add_active(incarnation);
+  }
   co_return reply;
 }
 

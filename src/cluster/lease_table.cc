@@ -70,6 +70,7 @@ void LeaseTable::add_member(Incarnation incarnation, const ClusterView& view, Ep
   if (member.invalidation_time.version == kExpiredLeaseVersion) {
     lease.end = environment_.runtime.get_time();
     lease.expulsion_reason = kExpiryReason;
+    lease.disk_fence_epoch = view.epoch;
   }
 }
 
@@ -239,9 +240,15 @@ Epoch LeaseTable::get_enforced_epoch() const {
   const TimePoint now = environment_.runtime.get_time();
   Epoch epoch = std::numeric_limits<Epoch>::max();
   if (!GYREFS_GUARD(fence_wait)) return epoch;
-  for (const auto& [incarnation, lease] : members_) epoch = std::min(epoch, lease.acknowledged_epoch);
   for (const LeaseState& lease : disk_leases_) {
     if (now < lease.end) epoch = std::min(epoch, lease.acknowledged_epoch);
+  }
+  const Epoch disk_epoch = epoch;
+  for (const auto& [incarnation, lease] : members_) {
+    // Such a member may accept the request of a fenced one, but can neither store its effect nor answer it.
+    const bool is_exempt = lease.disk_fence_epoch != 0 && lease.disk_fence_epoch <= disk_epoch &&
+                           GYREFS_GUARD(fence_beside_silent_member);
+    if (!is_exempt) epoch = std::min(epoch, lease.acknowledged_epoch);
   }
   return epoch;
 }
@@ -283,6 +290,8 @@ void LeaseTable::record_commit(const ClusterView& view) {
         add_member(incarnation, view, view.epoch);
       } else if (member.invalidation_time.version != kExpiredLeaseVersion) {
         lease->second.invalidation_time = member.invalidation_time;
+      } else if (lease->second.disk_fence_epoch == 0) {
+        lease->second.disk_fence_epoch = fence_epoch_ = view.epoch;
       }
     } else if (lease != members_.end()) {
       const TimePoint lease_end = lease->second.end;

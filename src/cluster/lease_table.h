@@ -46,6 +46,8 @@ struct MemberLease : LeaseState {
   // The committed time that follows `end`, and the newest one that the member has requested.
   InvalidationTime invalidation_time;
   InvalidationTime requested_invalidation_time;
+  // Nonzero while only its invalidation time remains: the fence tables of this and later epochs omit it.
+  Epoch disk_fence_epoch = 0;
 
   // Returns the time from which the member's kernel has no cached pages.
   TimePoint get_invalidation_end() const;

@@ -31,6 +31,8 @@ add_test(NAME simulation_with_lapses_and_timeouts
          COMMAND simulate --seed 10500 --seeds 50 --lapses --timeouts --delays)
 add_test(NAME simulation_with_default_timeouts
          COMMAND simulate --seed 13000 --seeds 200 --lapses --default-timeouts --idle-locks)
+add_test(NAME simulation_with_invalidation_times
+         COMMAND simulate --seed 14000 --seeds 60 --lapses --spool --invalidation-times)
 add_test(NAME simulation_with_buffered_files COMMAND simulate --seed 11000 --seeds 60 --buffered --lapses --quotas)
 add_test(NAME simulation_with_only_buffered_files COMMAND simulate --seed 11500 --seeds 30 --buffered --no-faults)
 add_test(NAME simulation_with_wide_stripes COMMAND simulate --seed 8000 --seeds 24 --wide-stripes)

@@ -97,6 +97,8 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_flag("--lasting-slow-disk", options.has_lasting_slow_disk, "Keep one disk slow in every seed");
   app.add_flag("--idle-locks", options.has_idle_lock_holders, "Add locks that are held for seconds");
   app.add_flag("--spool", options.has_spool, "Add creations and changes of files that other nodes remove");
+  app.add_flag("--invalidation-times", options.has_invalidation_times,
+               "Let the leader wait for seconds after the lease of each node");
   app.add_flag("--acls", options.has_acls, "Add changes of ACLs, and creations that depend on them");
   app.add_flag("--quotas", options.has_quotas, "Add writes and creations at the limits of quotas");
   app.add_option("--quota-nodes", options.quota_node_count, "Let this many nodes fill one quota instead");

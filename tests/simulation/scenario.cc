@@ -16,6 +16,20 @@ namespace {
 
 constexpr Duration kRecoveryTimeLimit = 60s;
 
+// Stands for a node with a large page cache.
+struct SlowLeaseListener : cluster::LeaseListener {
+  explicit SlowLeaseListener(Duration time) : invalidation_time(time) {}
+
+  void set_lease_end(TimePoint) override {}
+  Task<> end_lease() override { co_return; }
+  Task<Duration> wait_for_invalidation_time(Duration previous_time) override {
+    if (previous_time == invalidation_time) co_await LeaseListener::wait_for_invalidation_time(previous_time);
+    co_return invalidation_time;
+  }
+
+  const Duration invalidation_time;
+};
+
 class Scenario {
  public:
   explicit Scenario(const ScenarioOptions& options)
@@ -222,6 +236,7 @@ class Scenario {
     std::vector<Incarnation> incarnations;
     cluster::LeaseHolder lease_holder;
     KernelSizes kernel(simulator_, process);
+    SlowLeaseListener lease_listener(options_.has_invalidation_times ? pick<Duration>({0s, 3s, 10s}) : 0s);
     fs::Node node(environment, *server, process.get_host(), cluster::MemberRole::kNode,
                   [&](fs::NodeInstance& instance) {
                     const cluster::Membership& membership = instance.get_context().membership;
@@ -235,6 +250,7 @@ class Scenario {
       schedule_call_failures(std::exchange(incarnations, {}));
     };
     node.set_kernel_cache_listener(&kernel);
+    if (options_.has_invalidation_times) node.set_lease_listener(&lease_listener);
     const absl::Cleanup report_exit = [&] {
       schedule_lease_release(lease_holder);
       schedule_call_failures(incarnations);

@@ -31,6 +31,7 @@ struct ScenarioOptions {
   bool has_wide_stripes = false;
   bool has_acls = false;
   bool has_spool = false;
+  bool has_invalidation_times = false;
   bool has_quotas = false;
   // Adds a workload for buffered files. Without faults, the files of all workloads are buffered.
   bool has_buffered_files = false;

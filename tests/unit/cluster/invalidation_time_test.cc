@@ -1,6 +1,7 @@
 // The time that the leader grants a node for emptying its kernel's caches.
 
 #include "base/timeouts.h"
+#include "block/client/block_client.h"
 #include "cluster_scenario.h"
 
 namespace gyrefs::cluster {
@@ -81,6 +82,25 @@ TEST_P(InvalidationTimeTest, NextLeadersWaitOnlyForTheRestOfTheGrantedTime) {
   expect_expulsion_after_granted_time();
   // The lease and the granted time take 21.3 s. Each failover adds an election and a commit interval.
   EXPECT_LT(simulator_.get_time() - start_time, 30s);
+}
+
+TEST_P(InvalidationTimeTest, SilentNodeDelaysNoFenceOfAnotherMember) {
+  obtain_time(kMaxInvalidationTime);
+  const Incarnation other = cluster_.get_node(1).get_incarnation();
+  node_.get_process().pause();
+  checker_.run_for(5s);
+  cluster_.get_node(1).get_membership().report_stalled(other);
+  EXPECT_LT(measure_time_to_fence(other), 2s);
+  // The silent node has not acknowledged that fence, so it must not store a request of `other`.
+  rpc::RpcClient rpc(simulator_.get_environment(), incarnation_);
+  block::BlockClient client(simulator_.get_environment(), rpc, block::TrafficClass::kBackground);
+  for (DiskId disk = 0; disk < kDiskCount; ++disk) {
+    const Status status =
+        simulator_.run(client.write_rows(disk, {}, 0, Buffer::allocate_zeroed(kSectorSize)));
+    EXPECT_TRUE(has_error(status, EACCES)) << status;
+  }
+  ASSERT_TRUE(is_node_active());
+  expect_expulsion_after_granted_time();
 }
 
 TEST_P(InvalidationTimeTest, RequestThatReachesNoLeaderIsNotGranted) {
