@@ -99,3 +99,20 @@ One build of `0a29ac74` ran 20,500 new seeds in 21 combinations of modes. None l
 |---|---|
 | `simulate --seeds 1 --seed 72003039 --lapses --idle-locks` | One of five block servers is cut off from both nodes, but not from the managers, 13 ms after the start. One operation waits for 60 s. No process logs anything. |
 | `simulate --seeds 1 --seed 72005494 --fill-metadata --lasting-slow-disk` | One operation waits for 60 s, with only the slow disk as a fault. It may be the [known wait](prepared-write-waits-for-space-twice.md) of that mode. |
+
+## Seeds 72003039 and 19407074, traced
+
+A temporary build printed each call. In both seeds, the late operation is the one that writes until ENOSPC.
+
+**72003039** wrote 69 MB, and its writes waited for 1.5, 19.8, 4.9 and 32.1 s. The wait of 20 s for an unreachable disk is intended. Two rules ignored that the disk had been unreachable for longer:
+
+- A reservation that did not fit without the disk was refused until the last attempt. The request for reclamation names only one byte, which did fit, so nothing ended that wait.
+- The reclamation continued while `df`, which includes the disk, showed the space.
+
+Both now end with `long_disk_outage`, as for a disk that is down. The earlier trials changed only the second, and so did our first one, with which the seed still failed.
+The data mover is asked first, so a write still waits while shards can move to the unreachable disk.
+
+Cost: such a write gets ENOSPC at once, where it succeeded if the link returned within 32 s. `NodeWithoutOneDiskWaitsOnlyOnceForItsSpace` fails without the guard `unreachable_free_space`.
+
+**19407074** is no stall. On d6fd493, its operation made 888 writes of 267 MB in 55 s, got ENOSPC, and read everything back in one call of 24 s. With a limit of 300 s, it ends at 80 s and the seed passes.
+The check limits a whole operation, and P5 only a call, so a seed with many slow disks to fill can exceed it. The check was not changed. `EachWriteOfALongFillEndsInTime` asserts the limit for each call of such a fill.

@@ -43,6 +43,7 @@ add_test(NAME simulation_seed_14100841 COMMAND simulate --seeds 1 --seed 1410084
 add_test(NAME simulation_seed_19000608 COMMAND simulate --seeds 1 --seed 19000608)
 add_test(NAME simulation_seed_19009127 COMMAND simulate --seeds 1 --seed 19009127)
 add_test(NAME simulation_seed_19407074 COMMAND simulate --seeds 1 --seed 19407074 --wide-stripes)
+add_test(NAME simulation_seed_72003039 COMMAND simulate --seeds 1 --seed 72003039 --lapses --idle-locks)
 # The deletion of a snapshot of a project during its creation gave ENOTDIR.
 add_test(NAME simulation_seed_71005914
          COMMAND simulate --seeds 1 --seed 71005914 --snapshots --lapses --timeouts)

@@ -74,8 +74,10 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
       !request.creates_preallocation() && releases_.get_free_count() != earlier_free_count;
   // A member may have answered before it got a preallocation for which it will free as much.
   const bool has_recent_replacements = reservations_.get_replacement_count() != earlier_replacement_count;
+  // The free bytes include a disk that only the caller lacks, and the data mover has found nothing to move.
+  const bool has_lasting_outage = lacks_disks && !has_recent_outage && GYREFS_GUARD(unreachable_free_space);
   reply.set_is_full(!awaits_disks && !awaits_members && !has_recent_frees && !has_recent_replacements &&
-                    !is_within_free_bytes(request));
+                    (has_lasting_outage || !is_within_free_bytes(request)));
   if (!reply.is_full()) {
     environment_.count_event("probe_space_enospc_deferred");
     co_await environment_.runtime.sleep_for(kReclaimRetryDelay);

@@ -193,6 +193,46 @@ TEST(SpaceLedgerTest, ReclamationBeyondTheFreeSpaceAwaitsOnlyARecentlyFailedDisk
   EXPECT_FALSE(is_reported_full());
 }
 
+// Returns the duration of each write of 256 KiB to `file`, up to the first one that fails.
+std::vector<Duration> time_writes_until_full(CapacityCluster& cluster, ModelFile& file) {
+  std::vector<Duration> durations;
+  for (Status status; status.ok();) {
+    const TimePoint start_time = cluster.get_simulator().get_time();
+    status = cluster.try_write(file, {file.contents.size(), file.contents.size() + 256 * kKiB});
+    durations.push_back(cluster.get_simulator().get_time() - start_time);
+    if (!status.ok()) EXPECT_ERROR(ENOSPC, status);
+  }
+  return durations;
+}
+
+TEST(SpaceLedgerTest, NodeWithoutOneDiskWaitsOnlyOnceForItsSpace) {
+  CapacityCluster cluster({.disk_count = 8, .disk_size = 8 * kMiB});
+  SimulatedNetwork& network = cluster.get_simulator().get_network();
+  network.partition(cluster.get_node().get_host(), cluster.get_block_server(5).get_host());
+  ModelFile file = cluster.create_file();
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  time_writes_until_full(cluster, file);
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 30s);
+  ASSERT_GT(cluster.fetch_usage().free_bytes, 0);
+  EXPECT_LT(std::ranges::max(time_writes_until_full(cluster, file)), 5s);
+  network.heal_all();
+  cluster.get_simulator().run_for(10s);
+  EXPECT_OK(cluster.try_write(file, {file.contents.size(), file.contents.size() + 64 * kKiB}));
+  cluster.expect_contents(file);
+}
+
+TEST(SpaceLedgerTest, EachWriteOfALongFillEndsInTime) {
+  CapacityCluster cluster;
+  for (DiskId disk = 0; disk < 6; ++disk) cluster.get_disk(disk).get_options().maximum_latency = 300ms;
+  ModelFile file = cluster.create_file();
+  const uint64_t free_bytes = cluster.fetch_usage().free_bytes;
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  EXPECT_LT(std::ranges::max(time_writes_until_full(cluster, file)), 40s);
+  ASSERT_GT(cluster.get_simulator().get_time() - start_time, 60s);
+  EXPECT_GT(file.contents.size(), free_bytes * 9 / 10);
+  cluster.expect_contents(file);
+}
+
 TEST(SpaceLedgerTest, CompactionOmitsABlockServerThatIsPartitionedFromTheOthers) {
   // Each row keeps live bytes, so only a compaction frees it.
   constexpr uint64_t kStride = 12 * kKiB;
