@@ -60,3 +60,14 @@ The known issues listed a loss from reading alone: the leader admits the next bl
 `UnfinishedRebuildTest` replaces four of six disks in that way with `f` = 1, while the rebuild is disabled. Files are then unreadable, also after the rebuild has run for 2 minutes.
 All return when the original disks do: one at a time without a repair, or together with one. So the admission destroys nothing, and the loss needs the destruction of more than `f` disks, which
 is outside the fault model. Counting unverified shards as a failure was not built: it would refuse a disk and save no byte.
+
+It was built later, because the refusal tells the administrator while the original disks still exist.
+
+| Rule | Result |
+|---|---|
+| Every disk with unverified shards counts as failed | It passed 100 simulator seeds, and the tests of damage and admission. Rejected: each restart leaves such shards, so a single blank disk would wait for all other disks. |
+| **A disk that this leader has admitted counts until it has no unverified shard** | Chosen |
+
+The leader ignores the rule during a repair, which is the exit if the rebuild needs the lost disk. Cost: the metadata of a second replacement is rebuilt only after the file data of the first.
+
+`UnfinishedRebuildDelaysTheNextAdmission` fails without the guard `unrebuilt_disk`. A new leader forgets the admissions, so `UnfinishedRebuildTest` now restarts the managers after each replacement, and asserts the same as before.

@@ -60,6 +60,8 @@ class ClusterManager::Implementation {
     disk_admission_.set_unused_disk_predicate(std::move(is_unused));
   }
 
+  DiskAdmissionControl& get_disk_admission() { return disk_admission_; }
+
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.
   Task<> commit_as_leader(Incarnation leader, ViewCommitter::Change change) {
     while (true) {
@@ -177,6 +179,10 @@ ClusterManager::ClusterManager(const Environment& environment, rpc::RpcServer& s
     : implementation_(std::make_unique<Implementation>(environment, server, std::move(name))) {}
 
 ClusterManager::~ClusterManager() = default;
+
+void ClusterManager::set_rebuilt_disk_predicate(std::function<bool(DiskId, uint64_t)> is_rebuilt) {
+  implementation_->get_disk_admission().set_rebuilt_disk_predicate(std::move(is_rebuilt));
+}
 
 void ClusterManager::set_unused_disk_predicate(std::function<bool(DiskId)> is_unused) {
   implementation_->set_unused_disk_predicate(std::move(is_unused));

@@ -20,6 +20,8 @@ class ClusterManager {
   // A failed disk for which `is_unused` returns true holds no shard, and so delays no admission of a disk,
   // and causes no handover.
   void set_unused_disk_predicate(std::function<bool(DiskId)> is_unused);
+  // See DiskAdmissionControl.
+  void set_rebuilt_disk_predicate(std::function<bool(DiskId, uint64_t)> is_rebuilt);
 
   // The following return after the commit. They never return if `leader` is not, or stops being, the leader.
 

@@ -3,6 +3,7 @@
 #include "base/guard.h"
 #include "base/timeouts.h"
 #include "base/version.h"
+#include "cluster/damage_reporting.h"
 #include "cluster/disk_changes.h"
 #include "cluster/leader_client.h"
 #include "cluster/view_codec.h"
@@ -103,6 +104,12 @@ Task<Status> request_admission_from_leader(Environment environment, size_t confi
   }
 }
 
+Task<> DiskAdmissionControl::wait_for_rebuild(DiskId disk, uint64_t previous_boot_id) {
+  while (is_rebuilt_ && !is_rebuilt_(disk, previous_boot_id))
+    co_await environment_.runtime.sleep_for(LeaseTiming(environment_.config).base_period / 20);
+  unrebuilt_disks_.erase(disk);
+}
+
 bool DiskAdmissionControl::has_contents(const DiskTable& table, DiskId disk) const {
   return table.count_replicas(disk) > 0 || !is_unused_ || !is_unused_(disk);
 }
@@ -114,8 +121,10 @@ std::set<std::string> DiskAdmissionControl::find_blocking_groups(const ClusterVi
   if (!has_contents(table, applicant)) return {};
   const bool has_replicas = table.count_replicas(applicant) > 0;
   std::set<std::string> groups{table.entries[applicant].failure_group};
+  const bool counts_rebuilds = !is_repair_running(view) && GYREFS_GUARD(unrebuilt_disk);
   for (DiskId disk = 0; disk < table.entries.size(); ++disk) {
-    const bool has_failed = !view.disks[disk].is_up() || (survey != nullptr && survey->has_failed(disk));
+    const bool has_failed = !view.disks[disk].is_up() || (survey != nullptr && survey->has_failed(disk)) ||
+                            (counts_rebuilds && unrebuilt_disks_.contains(disk));
     if (!has_failed || table.entries[disk].phase == DiskPhase::kRemoved) continue;
     // The rebuild of metadata does not depend on the disks that hold only file data.
     if (has_replicas ? table.count_replicas(disk) > 0 : has_contents(table, disk))
@@ -144,6 +153,8 @@ Task<Result<proto::RequestDiskAdmissionReply>> DiskAdmissionControl::handle_requ
     environment_.count_event("probe_disk_admitted");
     environment_.logger.info("admitted the disk of {}, which is rebuilt from the others", server.name);
     logged_refusals_.erase(*disk);
+    if (unrebuilt_disks_.insert(*disk).second)
+      tasks_.spawn(wait_for_rebuild(*disk, view.disks[*disk].boot_id));
     reply.set_is_admitted(true);
     co_return reply;
   }

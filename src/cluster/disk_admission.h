@@ -47,8 +47,13 @@ Task<Status> request_admission_from_leader(Environment environment, size_t confi
 class DiskAdmissionControl {
  public:
   explicit DiskAdmissionControl(const Environment& environment)
-      : environment_(environment), rpc_(environment, kNoIncarnation) {}
+      : environment_(environment), rpc_(environment, kNoIncarnation), tasks_(environment.tasks) {}
 
+  // `is_rebuilt` returns true once a disk has started since the given boot id, and has all its shards. It may
+  // be empty.
+  void set_rebuilt_disk_predicate(std::function<bool(DiskId, uint64_t)> is_rebuilt) {
+    is_rebuilt_ = std::move(is_rebuilt);
+  }
   // `is_unused` returns true if a disk is known to hold no shard. It may be empty.
   void set_unused_disk_predicate(DiskSurvey::DiskPredicate is_unused) { is_unused_ = std::move(is_unused); }
   // Admits the disk if at most fault_tolerance failure groups have failed, including its own.
@@ -56,6 +61,7 @@ class DiskAdmissionControl {
                                                                 proto::RequestDiskAdmissionRequest request);
 
  private:
+  Task<> wait_for_rebuild(DiskId disk, uint64_t previous_boot_id);
   bool has_contents(const DiskTable& table, DiskId disk) const;
   // `survey` has the block servers' own reports, which show a failure earlier than `view`. It may be nullptr.
   std::set<std::string> find_blocking_groups(const ClusterView& view, DiskId applicant,
@@ -66,6 +72,10 @@ class DiskAdmissionControl {
   DiskSurvey::DiskPredicate is_unused_;
   // The failed groups in the last logged refusal of each disk.
   std::map<DiskId, std::set<std::string>> logged_refusals_;
+  std::function<bool(DiskId, uint64_t)> is_rebuilt_;
+  // The admitted disks that still lack shards. They count as failed, except during a repair.
+  std::set<DiskId> unrebuilt_disks_;
+  TaskGroup tasks_;
 };
 
 }  // namespace gyrefs::cluster

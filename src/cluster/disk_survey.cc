@@ -122,7 +122,8 @@ std::string describe_admission_refusal(const Config& config, const std::set<std:
   return fmt::format(
       "{} failure groups are blank, outdated or down ({}), but fault_tolerance is {}. Start the block "
       "servers "
-      "that are down, and put back any disk that was swapped by mistake. If those disks are lost, run gyrefs "
+      "that are down, wait for each rebuild in progress, and put back any disk that was swapped by mistake. "
+      "If those disks are lost, run gyrefs "
       "fsck --repair, which makes the loss final",
       failed_groups.size(), fmt::join(failed_groups, ", "), config.fault_tolerance);
 }

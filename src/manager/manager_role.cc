@@ -100,7 +100,12 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
   }
   manager.set_unused_disk_predicate(
       std::bind_front(&space::SpaceManager::is_disk_unused, space_manager->get()));
-  const absl::Cleanup reset_predicate = [&] { manager.set_unused_disk_predicate({}); };
+  manager.set_rebuilt_disk_predicate(
+      std::bind_front(&space::SpaceManager::is_disk_rebuilt, space_manager->get()));
+  const absl::Cleanup reset_predicate = [&] {
+    manager.set_unused_disk_predicate({});
+    manager.set_rebuilt_disk_predicate({});
+  };
   Quiescer quiescer{node};
   rpc::RpcService service(context, server);
   service.add_method(&quiescer, &Quiescer::quiesce);

@@ -180,6 +180,13 @@ Task<> SpaceManager::salvage_on_damage() {
 
 SpaceManager::~SpaceManager() = default;
 
+bool SpaceManager::is_disk_rebuilt(DiskId disk, uint64_t previous_boot_id) const {
+  const std::vector<cluster::DiskState>& disks = membership_.get_view().disks;
+  return components_ == nullptr || disk >= disks.size() ||
+         (disks[disk].boot_id != previous_boot_id &&
+          components_->table->get_unverified_totals(disk).sector_count == 0);
+}
+
 bool SpaceManager::is_disk_unused(DiskId disk) const {
   return components_ != nullptr && membership_.get_view().damage.is_empty() &&
          components_->table->get_disk_totals(disk).sector_count == 0;

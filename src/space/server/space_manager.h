@@ -22,6 +22,8 @@ class SpaceManager {
 
   // True if the region table is intact, and has no shard on `disk`.
   bool is_disk_unused(DiskId disk) const;
+  // True if `disk` has another boot than `previous_boot_id`, and all its shards are verified.
+  bool is_disk_rebuilt(DiskId disk, uint64_t previous_boot_id) const;
 
  private:
   struct Components;

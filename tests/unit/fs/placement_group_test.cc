@@ -774,9 +774,41 @@ TEST_F(DiskAdmissionTest, DisksThatWereRebuiltElsewhereAreAdmittedTogether) {
 }
 
 // The parameter is true if the original disks return together, which needs the repair.
+TEST_F(DiskAdmissionTest, UnfinishedRebuildDelaysTheNextAdmission) {
+  {
+    const DisabledGuard rebuild("background_repair");
+    start_cluster(1, 6);
+    write_closed_files();
+  }
+  nodes_.back().shut_down();
+  replace_with_blank_disk(0);
+  simulator_.run_for(30s);
+  ASSERT_FALSE(is_blank(0));
+  servers_[1]->crash();
+  snapshots_[1] = disks_[1]->take_snapshot();
+  replace_with_blank_disk(1);
+  simulator_.run_for(1min);
+  EXPECT_TRUE(is_blank(1));
+  servers_[1]->crash();
+  disks_[1]->restore_snapshot(snapshots_[1]);
+  servers_[1]->restart();
+  EXPECT_EQ(count_lost_files(), 0);
+}
+
+TEST_F(DiskAdmissionTest, EachFinishedRebuildAdmitsTheNextDisk) {
+  start_cluster(1, 6);
+  write_closed_files();
+  for (const DiskId disk : {0, 1, 2, 3}) {
+    replace_with_blank_disk(disk);
+    ASSERT_TRUE(simulator_.run_until([&] { return !is_blank(disk); }, 1min));
+    simulator_.run_for(2s);
+  }
+  EXPECT_EQ(count_lost_files(), 0);
+}
+
 class UnfinishedRebuildTest : public DiskAdmissionTest, public testing::WithParamInterface<bool> {};
 
-// The leader admits each blank disk once the metadata of the previous one has caught up.
+// A new leader does not know of the earlier admissions, so it admits the next blank disk.
 TEST_P(UnfinishedRebuildTest, OriginalDisksRestoreTheRowsThatSuccessiveReplacementsHaveLost) {
   constexpr std::array<DiskId, 4> kReplacedDisks{0, 1, 2, 3};
   {
@@ -790,6 +822,8 @@ TEST_P(UnfinishedRebuildTest, OriginalDisksRestoreTheRowsThatSuccessiveReplaceme
       replace_with_blank_disk(disk);
       simulator_.run_for(30s);
       ASSERT_FALSE(is_blank(disk));
+      restart_cluster({});
+      simulator_.run_for(10s);
     }
   }
   restart_cluster({});
