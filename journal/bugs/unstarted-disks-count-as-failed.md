@@ -1,17 +1,7 @@
-# Added disks that have not started count as failed groups (open)
+# Added disks that had not started counted as failed groups
 
-Found by an independent operator test, model-labelled. With `fault_tolerance = 1`, two disks were added with `--no-wait`, and their block servers were not started yet.
+An independent operator test, model-labelled, found it. After `disk add --no-wait` for two disks at `f` = 1, `status` was `critical`, and `disk replace` refused the new address of a dead disk.
 
-`status` was `critical`, although they held nothing and writes succeeded. After the death of a disk with data, `disk replace` refused its new address.
+Both counted each disk that is down. They now omit an added disk that has never had a lease, which holds nothing. `status` still lists it as down. It costs nothing.
 
-## Cause
-
-By their messages, both commands count each disk that is down. The [admission of disks](../../docs/internals/damage.md#admission-of-disks) excepts those without a replica or shard.
-
-## Suggested fix
-
-No fix was tried. Use the same exception in both commands.
-
-## Test
-
-`test_added_disks_that_have_not_started_are_not_critical` is an expected failure.
+Test: `test_added_disks_that_have_not_started_are_no_failed_groups`, which fails with the earlier program.

@@ -217,7 +217,10 @@ class StatusCollector {
       if (state != "up")
         add_server_problem(fmt::format("block server {} is {}", server.name, state), server.address);
       // A replica that is catching up counts toward no majority (I2).
-      if (state == "down" || state == "hung" || (disks_[disk].ok() && !disks_[disk]->is_caught_up()))
+      const bool has_failed =
+          state == "down" || state == "hung" || (disks_[disk].ok() && !disks_[disk]->is_caught_up());
+      if (has_failed &&
+          (find_disk_state(disk) == nullptr || !cluster::is_unstarted_disk(membership_->view, disk)))
         failed_groups.insert(server.failure_group);
       if (disks_[disk].ok()) add_metadata_problem(server.name, disks_[disk]->metadata_usage());
       const uint64_t unreadable_count = disks_[disk].ok() ? disks_[disk]->unreadable_sector_count() : 0;

@@ -153,11 +153,19 @@ Result<DiskId> find_removable_disk(const Config& config, const DiskTable& table,
   return disk;
 }
 
+bool is_unstarted_disk(const ClusterView& view, DiskId disk) {
+  // A restored cluster record has no boot ids.
+  return view.damage.is_empty() && !view.disk_table.entries.at(disk).is_initial() &&
+         view.disks.at(disk).boot_id == 0 && view.stamp.get_acknowledged_epoch(disk) == 0 &&
+         view.disk_table.count_replicas(disk) == 0;
+}
+
 std::set<std::string_view> find_failed_groups(const ClusterView& view) {
   std::set<std::string_view> groups;
   for (DiskId disk = 0; disk < view.disk_table.entries.size(); ++disk) {
     const DiskEntry& entry = view.disk_table.entries[disk];
-    if (!view.disks[disk].is_up() && entry.phase != DiskPhase::kRemoved) groups.insert(entry.failure_group);
+    if (!view.disks[disk].is_up() && entry.phase != DiskPhase::kRemoved && !is_unstarted_disk(view, disk))
+      groups.insert(entry.failure_group);
   }
   return groups;
 }

@@ -22,7 +22,10 @@ Result<DiskId> identify_disk(const DiskTable& table, const DiskEntry& server);
 // Fails unless `name` is a disk whose metadata the other disks can take.
 Result<DiskId> find_removable_disk(const Config& config, const DiskTable& table, const std::string& name);
 
-// Returns the failure groups with a disk that is down and not removed.
+// True for an added disk that has never had a lease, and so holds nothing.
+bool is_unstarted_disk(const ClusterView& view, DiskId disk);
+
+// Returns the failure groups with a disk that is down, and neither removed nor unstarted.
 std::set<std::string_view> find_failed_groups(const ClusterView& view);
 
 // Gives the DiskDirectory the table and history of the committed `view`, unless it has newer ones of that

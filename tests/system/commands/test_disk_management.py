@@ -258,6 +258,20 @@ def test_virtual_block_device_gets_no_nowait_transfers(loop_device, make_cluster
         assert "[aio]" not in mappings.read()
 
 
+def test_added_disks_that_have_not_started_are_no_failed_groups(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
+    cluster.expects_clean_fsck = False
+    for name in ("first-added", "second-added"):
+        append_server(cluster, name, group=name, key="added")
+        run_gyrefs("format", cluster.config_path, name)
+        run_disk_command(cluster, "add", name, "--no-wait")
+    wait_until(lambda: get_status_report(cluster.config_path)["failed_group_count"] == 0)
+    assert get_status_report(cluster.config_path)["health"] != "critical"
+    cluster.kill("block-server-0")
+    edit_config(cluster, get_address(cluster, "block-server-0"), select_address(cluster))
+    assert "may now start" in run_disk_command(cluster, "replace", "block-server-0", "--no-wait")
+
+
 def test_next_leader_does_not_repeat_a_finished_addition(make_cluster):
     """The leader stops within the 0.8 s for which a standby manager holds the requests of a member."""
     cluster = make_cluster(nodes=1, block_servers=3, managers=2)

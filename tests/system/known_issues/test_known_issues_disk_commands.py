@@ -12,18 +12,6 @@ from known_issue_support import is_successful, mark_known_issue
 from system_calls import open_on_failing_node
 
 
-@mark_known_issue("a disk that has never started counts as a failed group", strict=True)
-def test_added_disks_that_have_not_started_are_not_critical(make_cluster):
-    cluster = make_cluster(nodes=1, block_servers=3, managers=1)
-    cluster.expects_clean_fsck = False
-    for name in ("first", "second"):
-        append_server(cluster, name, group=name, key="added")
-        run_gyrefs("format", cluster.config_path, name)
-        run_disk_command(cluster, "add", name, "--no-wait")
-    time.sleep(6)
-    assert get_status(cluster)["health"] != "critical"
-
-
 @mark_known_issue("a repair that has found a loss expels nodes until it ends")
 def test_resumed_repair_expels_no_node_of_a_repaired_cluster(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=4, managers=1, disk_size="64MiB")
