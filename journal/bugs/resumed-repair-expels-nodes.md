@@ -1,17 +1,10 @@
-# A suspended repair expels the nodes of a repaired cluster (open)
+# A suspended repair expelled the nodes of a repaired cluster
 
-Found by an independent operator test, model-labelled. After a loss beyond the fault tolerance, `fsck --repair` was stopped with SIGSTOP. A second repair finished, a node mounted, and `status` was healthy.
+An independent operator test, model-labelled, found it. A repair was stopped with SIGSTOP, a second one finished, and a node mounted. After SIGCONT, the first repair expelled that node.
 
-After SIGCONT, a write through an open descriptor of that node gave EIO. If the first repair was killed, the write succeeded.
+A repair that has once found a loss expels every node until it ends, because an expelled daemon joins again. It now forgets that loss when one of its timers is late by half a lease, since only then can
+another repair have run. A loss that remains is found again by the next poll.
 
-## Cause
+Cost: a resumed repair can refuse a node that has joined again, and must then be repeated after the unmount.
 
-This is from reading the code. `watch_replica_sets` never clears `has_found_loss`, so it expels each node that it sees until the command ends.
-
-## Suggested fix
-
-No fix was tried. End the repair once its own member has lapsed, or expel nodes only while the survey shows a loss.
-
-## Test
-
-`test_resumed_repair_expels_no_node_of_a_repaired_cluster` is an expected failure.
+Test: `SuspendedRepairExpelsNoNodeOfTheRepairedCluster`, which fails without the guard `suspended_repair`. `test_resumed_repair_expels_no_node_of_a_repaired_cluster` was the expected failure.

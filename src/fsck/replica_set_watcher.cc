@@ -114,6 +114,17 @@ Task<> salvage_replica_sets(const Environment& environment, rpc::RpcClient& rpc,
       environment.runtime, rpc, survey.table, request, LeaseTiming(environment.config).peer_timeout);
 }
 
+// After a suspension of this process, another repair may have finished, and nodes may have mounted.
+Task<> clear_after_suspensions(Environment environment, bool& has_found_loss) {
+  while (true) {
+    const TimePoint wake_time = environment.runtime.get_time() + get_poll_interval(environment.config);
+    co_await environment.runtime.sleep_until(wake_time);
+    if (environment.runtime.get_time() > wake_time + environment.config.lease_duration / 2 &&
+        GYREFS_GUARD(suspended_repair))
+      has_found_loss = false;
+  }
+}
+
 Status check_admission(const Config& config, const DiskSurvey& survey) {
   return survey.is_admission_blocked(config) ? make_error(EUCLEAN, survey.describe_blocked_admission(config))
                                              : Status();
@@ -142,7 +153,10 @@ Task<Status> watch_replica_sets(Environment environment, const RepairOptions* re
   PersistentErrorFilter admission_filter(runtime, get_startup_timeout(config));
   PersistentErrorFilter absence_filter(runtime, get_startup_timeout(config));
   NodeExpeller expeller(environment, rpc);
-  for (bool has_found_loss = false;; co_await runtime.sleep_for(get_poll_interval(config))) {
+  bool has_found_loss = false;
+  TaskGroup suspension_watcher(runtime);
+  suspension_watcher.spawn(clear_after_suspensions(environment, has_found_loss));
+  for (;; co_await runtime.sleep_for(get_poll_interval(config))) {
     const DiskSurvey survey = co_await cluster::survey_known_disks(environment, rpc);
     CO_RETURN_IF_ERROR(listing_filter.filter_status(check_groups_can_list(survey)));
     Status admission = check_admission(config, survey);

@@ -4,7 +4,9 @@ import contextlib
 import mmap
 import os
 import re
+import signal
 import subprocess
+import time
 
 import repair_waits_support
 from damage_support import get_report
@@ -12,6 +14,7 @@ from fault_support import get_leader
 from harness import MIB, get_error_message, make_command, run_gyrefs, wait_until, zero_file
 from known_issue_cache_support import is_successful
 from repair_waits_support import capture_output, corrupt_all_replicas, start_full_cluster_with_zeroed_disk
+from system_calls import open_on_failing_node
 
 cluster = repair_waits_support.cluster
 
@@ -147,3 +150,31 @@ def test_crash_of_a_standby_after_a_clean_repair_causes_no_report_of_a_damaged_l
     cluster.up(nodes=0)
     result = run_gyrefs("fsck", cluster.config_path, check=False)
     assert result.returncode == 0, result.stdout
+
+
+def test_resumed_repair_expels_no_node_of_a_repaired_cluster(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=4, managers=1, disk_size="64MiB")
+    for index in range(40):
+        (cluster.mounts[0] / str(index)).write_bytes(os.urandom(MIB))
+    cluster.terminate("node-0")
+    lost_names = ("block-server-0", "block-server-1")
+    cluster.kill(*lost_names)
+    for name in lost_names:
+        zero_file(cluster.get_disk_path(name))
+    for name in lost_names:
+        cluster.start(name)
+    command = make_command("fsck", cluster.config_path, "--repair")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as first_repair:
+        try:
+            next(line for line in first_repair.stdout if line.startswith("Marking"))
+            first_repair.send_signal(signal.SIGSTOP)
+            time.sleep(6)
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            cluster.start("node-0")
+            with open_on_failing_node(cluster.mounts[0] / "output") as descriptor:
+                first_repair.send_signal(signal.SIGCONT)
+                first_repair.communicate()
+                is_writable = is_successful(os.write, descriptor, b"data")
+        finally:
+            first_repair.kill()
+    assert is_writable

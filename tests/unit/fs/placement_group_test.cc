@@ -892,6 +892,27 @@ TEST_F(DiskAdmissionTest, RepairExpelsTheMountedNodes) {
   expect_files();
 }
 
+TEST_F(DiskAdmissionTest, SuspendedRepairExpelsNoNodeOfTheRepairedCluster) {
+  start_cluster(1, 6);
+  nodes_.back().shut_down();
+  for (const DiskId disk : {0, 1}) replace_with_blank_disk(disk);
+  SimulatedProcess& process = simulator_.add_process("repair");
+  process.start([&process](Environment environment) -> Task<> {
+    const auto server = create_server(process);
+    std::ignore = co_await fsck::repair_file_system(environment, *server, [](const std::string&) {});
+  });
+  ASSERT_TRUE(simulator_.run_until([&] { return !is_blank(0) && !is_blank(1); }, 1min));
+  process.pause();
+  simulator_.run_for(10s);
+  run_repair();
+  start_node();
+  const Incarnation incarnation = nodes_.back().get_incarnation();
+  process.resume();
+  simulator_.run_for(1min);
+  EXPECT_EQ(nodes_.back().get_node().get_incarnation(), incarnation);
+  process.crash();
+}
+
 TEST_F(DiskAdmissionTest, LeaderExpelsANodeThatWasPausedDuringTheMergeOfItsRecord) {
   start_cluster(1, 3);
   const Incarnation incarnation = nodes_.back().get_incarnation();
