@@ -14,6 +14,10 @@ With `fault_tolerance = 2` and five disks:
 **Cause,** from the code and the log: the restored disk still has the role of a member, so disk 1 stores its new boot record, whose `last_timeout_time` is 0. The successor's `predecessor_history` lacks that record, and
 `proves_predecessor_loss` holds. We had assumed that a record from after the copy has at least the `last_timeout_time` of the copy. A restore after the move breaks that.
 
-**Open:** no fix was attempted. The record would have to show whether its boot preceded the copy. The commit stays, because without it a real loss goes unreported.
+**Open:** the record would have to show whether its boot preceded the copy. The two boots are on different branches from one snapshot, so no counter orders them:
+`RestoreBeforeTheCopyLeavesTheSameStatesAsOneAfterIt` gets the same stored states from this sequence and from a real loss. A wall-clock time in the record would order them, but the restore of a machine can set its clock back,
+which would hide a real loss. That was not built, and the commit stays.
+
+By the code, the [stamps](../disk-stamps.md) have narrowed the trigger: the restored disk starts its replicas only with `f` other groups, and before any current disk has reported.
 
 **Test:** `PredecessorHistoryTest.SourceThatIsRestoredAfterTheCopyProvesNothing` is expected to fail. It has only the boot records of this sequence, because the sequence takes 85 s on real processes.

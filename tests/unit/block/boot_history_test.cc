@@ -74,6 +74,26 @@ TEST_F(PredecessorHistoryTest, SourceThatIsRestoredAfterTheCopyProvesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_loss_proved()), "is_loss_proved");
 }
 
+TEST_F(PredecessorHistoryTest, RestoreBeforeTheCopyLeavesTheSameStatesAsOneAfterIt) {
+  const auto initial_states = std::tuple(source, peer, successor);
+  const auto run_boots = [&](bool is_copy_first) {
+    std::tie(source, peer, successor) = initial_states;
+    for (const bool is_copy : {is_copy_first, !is_copy_first}) {
+      source = std::get<0>(initial_states);
+      if (is_copy) {
+        copy_after_timeout();
+      } else {
+        start_boot(source, 3);
+        store_peer_record(peer, source);
+      }
+    }
+    return std::pair(peer.SerializeAsString(), successor.SerializeAsString());
+  };
+  EXPECT_EQ(run_boots(/*is_copy_first=*/true), run_boots(/*is_copy_first=*/false));
+  // In the second order, the restore has undone a boot, which may have acknowledged writes.
+  EXPECT_TRUE(is_loss_proved());
+}
+
 TEST_F(PredecessorHistoryTest, PeerKeepsItsProofUntilTheSuccessorHasReportedTheLoss) {
   peer.mutable_peer_records(0)->set_change_count(1);
   copy_after_timeout();
