@@ -18,6 +18,8 @@ All four cases of `test_hidden_holder_is_terminated` fail with the binary of `3a
 
 ## What remains
 
+An independent test, model-labelled, showed the false match: a process that has closed its lock on the dead mount, and keeps an unrelated descriptor unread until the timeout, is terminated. We kept the rule, because without it a holder writes without its lock.
+
 A file that only an io_uring instance or a third process's socket holds is still missed. A job that locks through one mount and writes through another is not stopped: no request links the two, and the other mount can be on another machine.
 Holders that keep forking escape the signals. Neither of these options was built:
 

@@ -18,6 +18,9 @@ After a restart, nothing identified the description in that example, so all proc
 But the daemon knows which thread has opened it, and that is the shell. So the record also has the opener, which takes the role of a requester that is gone. It uses bytes that earlier releases left zero, so their records stay valid.
 The case `exited_locker_and_restart` of the test below fails with the binary of `3aeb5b30`.
 
+Our first version spared every process whose description differed from the opener's. An independent test, model-labelled, ran `exec 9>>lock; flock 9; setsid -f worker; exec 9>>lock` below a subreaper: the worker was spared, and wrote without its lock in 3 of 3 runs.
+So only the processes that have started before the open are spared. `test_orphan_with_the_lock_of_an_opener_that_has_reopened_the_file_is_terminated` fails without that rule.
+
 If the opener is gone too, or was not a main thread, all processes with the file are still terminated. Sparing them could let the true holder write without its lock.
 
 ## Tests

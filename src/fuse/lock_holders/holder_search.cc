@@ -280,7 +280,12 @@ Ownership classify_user_of_dead_mount(const ProcessTree& tree, const FileUser& u
     return shares_description(descriptor, locker->descriptors, lock.holder.file);
   });
   // The locker may have passed the lock to a child, and have opened the file again.
+  // An opener is often a loop that does so. Its orphans can have any ancestor as their parent. /proc rounds a
+  // start time down to a clock tick.
+  const TimePoint open_time = lock.holder.grant_time - 1ms * (lock.holder.open_age_milliseconds + int64_t{1});
   const bool may_be_descendant =
+      (!is_locker(locker->process.identity, lock.holder) &&
+       process.start_time + Duration(1s) / sysconf(_SC_CLK_TCK) >= open_time) ||
       std::ranges::count(tree.list_subtree(locker->process), process, &FoundProcess::identity) > 0 ||
       (user.parent_id == kInitProcessId && process.start_time >= locker->process.identity.start_time);
   return may_be_descendant ? std::max(ownership, Ownership::kPossible) : ownership;

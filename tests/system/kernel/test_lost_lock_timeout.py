@@ -7,6 +7,7 @@ import os
 import select
 import signal
 import struct
+import subprocess
 import time
 
 import pytest
@@ -110,6 +111,8 @@ def test_only_the_holder_and_its_descendants_are_terminated(cluster, fault, fami
     ids=["mapping", "ofd", "exited_locker", "restart", "exited_locker_and_restart"])
 def test_reader_of_the_locked_file_is_not_terminated(cluster, fault, lock_statement, reader_statement):
     with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as reader:
+        # The start time of the reader, which /proc has in ticks of 10 ms, precedes the open.
+        reader.run_statements("import time; time.sleep(0.05)")
         holder.run_statements(OPEN_STATEMENT, lock_statement)
         reader.run_statements(OPEN_STATEMENT, reader_statement)
         drop_locks_of_first_node(cluster, fault)
@@ -125,6 +128,20 @@ def test_holder_with_only_a_mapping_is_terminated(cluster, fault):
         drop_locks_of_first_node(cluster, fault)
         assert holder.process.wait(60) == -signal.SIGTERM
     (cluster.mounts[0] / "directory").mkdir()
+
+
+def test_orphan_with_the_lock_of_an_opener_that_has_reopened_the_file_is_terminated(cluster):
+    script = 'exec 9>>"$0"; flock 9; (sleep 600 >/dev/null & echo $!); exec 9>>"$0"; echo; exec cat'
+    with subprocess.Popen(["sh", "-c", script, cluster.mounts[0] / "lock"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as shell, contextlib.ExitStack() as stack:
+        # This process is a subreaper, and so the parent of the orphan.
+        pidfd = os.pidfd_open(int(shell.stdout.readline()))
+        stack.callback(os.close, pidfd)
+        stack.callback(is_successful, signal.pidfd_send_signal, pidfd, signal.SIGKILL)
+        shell.stdout.readline()
+        drop_locks_of_first_node(cluster, "kill")
+        wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
+        assert has_exited(pidfd)
 
 
 def test_holders_of_many_shared_locks_are_terminated(cluster):
