@@ -26,6 +26,9 @@ The daemon never clears the flag. `gyrefs cluster down` and the removal of the p
 It refuses a directory with entries: the flag would not protect their subdirectories, and the mount would hide what a job has left there. That check follows the node's join, beside the change of the flag,
 so it also finds what a job has written while the node waited.
 
+An independent test, model-labelled, found that a restart unmounted the dead mount of an earlier release, and only then refused the directory. Jobs went from ENOTCONN to the local disk.
+So a directory below a dead mount is never refused, and gets the tmpfs if it has entries. `test_dead_mount_on_a_directory_with_entries_is_replaced` fails without that.
+
 ## Cost
 
 - `umount DIR; rmdir DIR` gives EPERM until `chattr -i`. The manual of 0.5.0 allowed it after the daemon's exit. The expected failure for that `rmdir` beside another mount namespace is therefore deleted.
@@ -34,6 +37,7 @@ so it also finds what a job has written while the node waited.
 ## What remains
 
 No process of GyreFS knows the path before the first mount command, and a tmpfs does not outlast a reboot. A job can write to the directory until then, and the mount then fails with ENOTEMPTY.
+A refused directory stays writable: a mistyped path such as `/home` must get no protection. A tmpfs that a new mount of its parent covers still counts as protection.
 
 ## Tests
 

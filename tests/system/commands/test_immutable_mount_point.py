@@ -166,3 +166,13 @@ def test_local_cluster_restarts_and_stops_on_mount_points_without_the_flag(clust
         assert_read_only(mount_point)
         cluster.down()
         mount_point.rmdir()
+
+
+def test_dead_mount_on_a_directory_with_entries_is_replaced(cluster):
+    mount_point = cluster.mounts[0]
+    (mount_point / "shared").touch()
+    cluster.kill("node-0")
+    subprocess.run(["unshare", "--mount", "sh", "-ec", 'umount -lc "$0"; chattr -i "$0"; touch "$0/local"',
+                    mount_point], check=True)
+    mount_and_terminate(cluster, mount_point)
+    assert_read_only(mount_point)
