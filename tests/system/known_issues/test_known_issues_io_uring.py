@@ -1,14 +1,17 @@
-"""Open bugs of io_uring calls whose entry the daemon cannot find. Each test asserts a local disk's result."""
+"""Open bugs of io_uring calls whose entry or size is unknown. Each test asserts a local disk's result."""
 
 import ctypes
 import errno
+import functools
 import os
 
 import pytest
 from fuse_io_uring_support import (LOCAL_DATA, REMOTE_DATA, make_read, make_write, run_after_reuse_of_slot,
                                    run_with_unreadable_queue)
-from harness import open_descriptor
-from system_calls import RWF_NOAPPEND, Ring
+from harness import MIB, open_descriptor, run_concurrently
+from known_issue_support import mark_known_issue
+from system_calls import (IORING_OP_READV, RWF_NOAPPEND, Ring, get_address, make_ring_entry, make_vector,
+                          submit_io_uring)
 
 
 @pytest.fixture
@@ -72,3 +75,73 @@ def test_deferred_read_at_the_previous_end_of_a_rewritten_file_succeeds(cluster)
         run_after_reuse_of_slot(make_read(descriptor, buffers[0]))
         os.pwrite(descriptor, b"b" * 150, 0)
         assert run_after_reuse_of_slot(make_read(descriptor, buffers[1], 100)) == 50
+
+
+@mark_known_issue("a read can come between the requests of a call, as on ext4")
+@pytest.mark.parametrize("open_flags", [0, os.O_DIRECT], ids=["worker", "direct"])
+@pytest.mark.parametrize("other_node_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("is_ring_write", [True, False], ids=["write", "read"])
+def test_entry_above_the_request_size_is_not_torn(make_cluster, is_ring_write, other_node_index, open_flags):
+    paths = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB").get_paths("file")
+    paths[0].write_bytes(bytes(MIB))
+    buffer = ctypes.create_string_buffer(MIB)
+    torn_versions = set()
+
+    def write_versions():
+        for version in range(1, 31):
+            if is_ring_write:
+                ctypes.memset(buffer, version, MIB)
+                submit_io_uring(True, ring_descriptor, buffer, MIB, 0)
+            else:
+                os.pwrite(other_descriptor, bytes([version]) * MIB, 0)
+
+    def read_version():
+        if not is_ring_write:
+            submit_io_uring(False, ring_descriptor, buffer, MIB, 0)
+        data = os.pread(other_descriptor, MIB, 0) if is_ring_write else buffer.raw
+        if data != data[:1] * MIB:
+            torn_versions.add(data[0])
+
+    with (open_descriptor(paths[0], os.O_RDWR | open_flags) as ring_descriptor,
+          open_descriptor(paths[other_node_index]) as other_descriptor):
+        run_concurrently([write_versions], background=[read_version])
+    assert not torn_versions
+
+
+@mark_known_issue("a write can come between the requests of a read, as on ext4")
+def test_read_with_more_buffers_than_a_request_has_pages_is_not_torn(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
+    local, remote = cluster.get_paths("file")
+    buffers = [ctypes.create_string_buffer(16) for _ in range(256)]
+    size = sum(map(len, buffers))
+    vector = make_vector(buffers)
+    local.write_bytes(bytes(size))
+
+    def write_versions():
+        for version in range(1, 256):
+            os.pwrite(remote_descriptor, bytes([version]) * size, 0)
+
+    def read_version():
+        with Ring() as ring:
+            ring.run_entries(make_ring_entry(IORING_OP_READV, descriptor, 0, get_address(vector), 256))
+        assert len(set(b"".join(buffers))) == 1
+
+    with open_descriptor(local, os.O_RDONLY) as descriptor, open_descriptor(remote) as remote_descriptor:
+        run_concurrently([write_versions], background=[read_version])
+
+
+@mark_known_issue("each request of an entry is executed by itself")
+def test_concurrent_writes_do_not_mix(make_cluster):
+    paths = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB").get_paths("file")
+    paths[0].write_bytes(bytes(MIB))
+
+    def write_version(path, value):
+        buffer = ctypes.create_string_buffer(bytes([value]) * MIB, MIB)
+        with open_descriptor(path) as descriptor:
+            return buffer.raw[:submit_io_uring(True, descriptor, buffer, MIB, 0)]
+
+    for version in range(30):
+        first, second = run_concurrently([functools.partial(write_version, path, 1 + 2 * version + index)
+                                          for index, path in enumerate(paths)])
+        assert MIB in (len(first), len(second))
+        assert paths[0].read_bytes() in (first + second[len(first):], second + first[len(second):])
