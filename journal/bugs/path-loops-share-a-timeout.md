@@ -28,3 +28,4 @@ If they are equal, each `.` and `..` of the path explains one request that would
 In `test_call_boundaries.py`, `test_each_stalled_call_of_a_loop_has_its_own_timeout` and `test_short_stalls_of_a_path_with_parent_components_share_its_timeout` fail with the binary of `3aeb5b30`.
 Both were expected failures with margins of under 1 s, and are rewritten to hold on a loaded machine. The second asserted under 4 s, but a timeout of 2 s and its two grace periods take exactly 4 s.
 It now asserts the EIO, and `CallTimerTest.KnownPathWithParentComponentsHasOneTimeoutWithoutAStall` asserts the limit of 60 s.
+An independent check, model-labelled, ran the earlier versions with the fix. That of the path failed 3 of 3 runs, at 4.3 s, and that of the loop 1 of 3, in its first call on a busy machine.
