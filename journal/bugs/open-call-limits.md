@@ -25,6 +25,9 @@ From `fuse_direct_io`, in kernels before and after its rewrite for `fuse_io_args
 
 A commit at the last request leaves the same short count, and loses the bytes that it reports as written. A read has nothing to commit. Only a request that holds the whole call avoids the bug.
 
+Refusing each split append with EMSGSIZE would keep a repeated append from storing bytes twice. With [that patch](../patches/refuse-split-appends.patch) (base `48b76b02`) and requests of 1 MiB, as before Linux 6.13,
+`dd bs=4M oflag=append` and a 2 MiB `write` to a Python file in the mode `"ab"` both failed, and they succeed without it. So it is rejected. `test_split_call_of_a_killed_node_gives_its_full_count_or_an_error` is the expected failure.
+
 ## A token between the parts of a write
 
 No request marks the last part, and the kernel sends none if the call ends early, so only a timeout can release the pin. Between two parts,
