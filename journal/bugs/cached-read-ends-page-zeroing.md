@@ -24,4 +24,4 @@ With that setting, an `lseek(SEEK_END)` that takes the lock directly after the `
 
 ## Test
 
-`test_cached_read_sees_a_remote_write_into_a_local_hole` repeats the race for 15 s, and fails without the fix.
+`test_cached_read_sees_a_remote_write_into_a_local_hole` repeats the race for 25 s, and failed in 2 of 3 runs without the fix. A first version with reading threads in place of processes passed 3 of 5.

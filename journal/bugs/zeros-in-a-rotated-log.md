@@ -57,7 +57,7 @@ With a truncation after every third append of one writer in place of every eight
 The reply to a `stat` or a lookup can do the same in step 4. Every reply with a size now passes `record_attribute_reply`, which records it as a truncation if a delayed write ends beyond that size.
 The READ then ends at that size or fails with EINTR, as for any other truncation.
 
-With the fix, six runs of that load with 94,000 appends had no zeros, and their logs had neither sequence.
+With the fix, six runs of that load with 94,000 appends had no zeros, and their logs had neither sequence. An independent test, model-labelled, had no zeros in 242,000 appends with the fix, but none in eight runs without it either, so it confirms nothing.
 
 ## Tests
 
