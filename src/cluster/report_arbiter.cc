@@ -14,6 +14,12 @@ constexpr size_t kMaxSuspectCount = 8;
 // The two ends of a link lapse in turn in this many verdicts. Further ones would delay the joins of both.
 constexpr size_t kMaxAlternatingVerdictCount = 4;
 
+// If the reporter answers neither the survey nor the probe after it, that probe prolongs the longest stall.
+constexpr LeaseTiming kDefaultTiming(kDefaultLeaseDuration);
+static_assert(get_max_stall_duration(kDefaultTiming) + 2 * kDefaultTiming.probe_timeout +
+                  add_drift_margin(kMaxInvalidationTime) <
+              kDefaultOperationTimeout);
+
 }  // namespace
 
 ReportArbiter::ReportArbiter(const Environment& environment, rpc::RpcClient& rpc, const ClusterView& view,
@@ -113,11 +119,20 @@ bool ReportArbiter::record_link_verdict(Incarnation victim, Incarnation other_en
 Task<> ReportArbiter::investigate_link(Incarnation reporter, Incarnation peer) {
   Runtime& runtime = environment_.runtime;
   const TimePoint end_time = runtime.get_time() + timing_.silence_threshold * 4 / 3;
-  const LinkSurvey survey = co_await survey_links(environment_, rpc_, view_, leases_, reporter, peer);
+  environment_.count_event("link_survey_count");
+  LinkSurvey survey = co_await survey_links(environment_, rpc_, view_, leases_, reporter, peer);
+  const size_t side_size = std::max(find_smaller_side(survey, reporter, peer).size(),
+                                    find_smaller_side(survey, peer, reporter).size());
+  // The survey itself loads both ends, so one that is slow can miss its probes. That cannot divide the nodes
+  // into two sides of several each.
+  if (!survey.has_link(reporter, peer) && side_size <= 1 && GYREFS_GUARD(link_recheck)) {
+    const auto reply =
+        co_await probe_member(rpc_, view_, reporter, std::vector(1, peer), 2 * timing_.probe_timeout);
+    if (reply.ok() && !reply->reachable_peers().empty()) survey.add_link(reporter, peer);
+  }
   // The death of either end would resolve a single broken link, so such a member gets the time to stop
   // counting as renewing.
-  if (find_smaller_side(survey, reporter, peer).empty() && find_smaller_side(survey, peer, reporter).empty())
-    co_await runtime.sleep_until(end_time);
+  if (side_size == 0) co_await runtime.sleep_until(end_time);
   const auto end_investigation = [&] {
     suspects_.erase(reporter);
     suspects_.erase(peer);

@@ -69,6 +69,16 @@ TEST_P(ReportTest, ShortPartitionAndReportsAboutAReachablePeerExpelNobody) {
   EXPECT_EQ(get_expulsion_count(), 0);
 }
 
+TEST_P(ReportTest, LinkThatFailsOnlyOneSurveyExpelsNobody) {
+  break_link(cluster_.get_node(0), cluster_.get_node(1));
+  while (simulator_.get_counter_total("link_survey_count") == 0) send_reports(100ms);
+  // The probes of the survey have timed out by then.
+  send_reports(LeaseTiming(simulator_.get_config()).probe_timeout + 100ms);
+  get_network().heal_all();
+  send_reports(40s);
+  EXPECT_EQ(get_expulsion_count(), 0);
+}
+
 TEST_P(ReportTest, PeerThatDiesDuringTheReportsIsLeftToItsLease) {
   const Incarnation reporter = cluster_.get_node(0).get_incarnation();
   break_link(cluster_.get_node(0), cluster_.get_node(1));
