@@ -14,7 +14,14 @@
 I had expected the role to go to any of the 11 other users. But the cut-off node is already between two attempts when the view arrives, and the others start their retry delay only then.
 It now waits if its connections had failed for longer than a dead node stays a member, so the loss of a machine costs no more than before.
 
-Only four verdicts alternate. Further ones would raise the join delay of both nodes to 32 s, which is an expulsion. If only those two use the file, one of them is still expelled (`BrokenLinkTest`).
+Only four verdicts alternate. Further ones would raise the join delay of both nodes to 32 s, which is an expulsion.
+
+If only those two used the file, one of them was still expelled. So if no third node has the role after the 0.5 s, the cut-off node now offers it to a third node. Only a node whose connections have failed for longer than a lease does so, and only if at most 8 others have opened the inode,
+which answers the objection in the table. The third node keeps the role for 10 min, because its rules would soon return it to a user. That adds a round trip to the requests of a file whose link is repaired earlier.
+A first version made the offer only for a free role, and took four lapses instead of two: the former metanode resumed within 0.1 s, and took the role again.
+`BrokenLinkTest` fails without the guard `broken_link_offer`, and without `broken_link_hold`.
+
+A cluster of only two nodes still expels one. A truncation or `chmod` takes the role back, which costs two further lapses.
 
 ## A metanode whose link flaps
 

@@ -1,13 +1,47 @@
 #include "fs/client/metanode_client.h"
 
+#include "fs/client/holder_calls.h"
+#include "fs/client/relay_call.h"
 #include "fs/snapshot/snapshot_gate.h"
+#include "proto/role.pb.h"
 
 namespace gyrefs::fs {
 
-Task<> yield_metanode_role(const NodeContext& context, TimePoint failure_time) {
+Task<> yield_metanode_role(const NodeContext& context, InodeId inode, Incarnation metanode,
+                           TimePoint failure_time) {
   const Duration lease_duration = context.config.lease_duration;
-  if (context.runtime.get_time() > failure_time + lease_duration * 5 / 4 && GYREFS_GUARD(broken_link_role))
-    co_await context.runtime.sleep_for(lease_duration / 8);
+  if (context.runtime.get_time() <= failure_time + lease_duration * 5 / 4 || !GYREFS_GUARD(broken_link_role))
+    co_return;
+  const cluster::ClusterView& view = context.membership.get_view();
+  const std::string metanode_name = view.get_member_name(metanode);
+  // Another user of the inode takes the role meanwhile, if there is one.
+  co_await context.runtime.sleep_for(lease_duration / 8);
+  const std::set<Incarnation> holders =
+      co_await context.tokens.list_holders({inode, token::TokenKind::kMetanode}, token::TokenMode::kWrite);
+  // The node of `metanode` may have resumed, and taken the role again.
+  const auto is_third_node = [&](Incarnation node) {
+    return context.is_active(node) && node != context.membership.get_incarnation() &&
+           view.get_member_name(node) != metanode_name;
+  };
+  if (std::ranges::any_of(holders, is_third_node) || holders.contains(context.membership.get_incarnation()) ||
+      !GYREFS_GUARD(broken_link_offer))
+    co_return;
+  // With many users, the failure was that of the metanode, and all of them would make an offer.
+  constexpr size_t kMaxUserCount = 8;
+  if ((co_await context.holders.list_other_holders({inode, token::TokenKind::kOpen})).size() > kMaxUserCount)
+    co_return;
+  std::vector<Incarnation> nodes;
+  for (const auto& [node, member] : view.members) {
+    if (member.role == cluster::MemberRole::kNode && is_third_node(node)) nodes.push_back(node);
+  }
+  if (nodes.empty()) co_return;
+  proto::RoleOffer offer;
+  offer.set_inode(inode);
+  offer.set_follows_broken_link(true);
+  context.count_event("probe_role_offer_after_broken_link");
+  // After a refusal, this node takes the role.
+  (co_await call_optional_member<proto::RoleOfferReply>(context, nodes[inode % nodes.size()], offer))
+      .IgnoreError();
 }
 
 Task<> sample_metanode_clock(const NodeContext& context, CachedInode& inode) {

@@ -7,10 +7,11 @@
 
 namespace gyrefs::fs {
 
-// Precedes the search for the successor of a metanode that has ended, and to which connections have failed
-// since `failure_time`. If it has outlasted a lease since, only the link was broken, so the role should go to
-// a third node, which its next incarnation can reach.
-Task<> yield_metanode_role(const NodeContext& context, TimePoint failure_time);
+// Precedes the search for the successor of the `metanode` of `inode`, which has ended, and to which
+// connections have failed since `failure_time`. If it has outlasted a lease since, only the link was broken,
+// so the role should go to a third node, which its next incarnation can reach.
+Task<> yield_metanode_role(const NodeContext& context, InodeId inode, Incarnation metanode,
+                           TimePoint failure_time);
 
 // Sends `request` to the metanode of `inode`, which may be this node, and repeats it through handoffs and
 // failovers until a metanode answers. `prepare_attempt(request, is_in_doubt)` runs before each attempt.
@@ -49,7 +50,8 @@ Task<Result<Reply>> call_metanode(const NodeContext& context, CachedInode& inode
     if (context.is_active(metanode)) {
       connection_failure_time = connection_failure_time.value_or(context.runtime.get_time());
     } else if (connection_failure_time) {
-      co_await yield_metanode_role(context, *std::exchange(connection_failure_time, std::nullopt));
+      co_await yield_metanode_role(context, inode.id, metanode,
+                                   *std::exchange(connection_failure_time, std::nullopt));
     }
   }
 }

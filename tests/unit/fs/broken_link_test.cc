@@ -1,4 +1,4 @@
-// Links that stay broken. Each test asserts the promise, as an expected failure. See docs/known-issues.md.
+// Links that stay broken. An expected failure asserts the promise of an open bug. See docs/known-issues.md.
 
 #include <gtest/gtest-spi.h>
 #include <sys/stat.h>
@@ -26,9 +26,20 @@ TEST_F(BrokenLinkTest, OnlyTwoUsersOfAFileOutlastTheLossOfTheirLink) {
   simulator_.run_for(2s);
   simulator_.get_network().partition(nodes_[0].get_host(), nodes_[1].get_host());
   simulator_.run_for(3min);
-  const uint64_t expulsion_count = simulator_.get_counter_total("expulsion_count");
-  EXPECT_LE(expulsion_count, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expulsion_count, 0), "expulsion_count");
+  EXPECT_EQ(simulator_.get_counter_total("expulsion_count"), 0);
+  EXPECT_LE(simulator_.get_counter_total("lapse_count"), 2);
+  EXPECT_GE(nodes_[2].read_file(inode).size(), 300);
+}
+
+TEST_F(BrokenLinkTest, RoleDoesNotReturnToAnEndOfTheLinkThatIsTheOnlyUser) {
+  const InodeId inode = nodes_[0].create_file("log");
+  const FileHandle file = nodes_[0].get_handle(inode, OpenMode::kUnreadable);
+  nodes_[1].get_process().spawn(run_appends(nodes_[1], nodes_[1].get_handle(inode, OpenMode::kUnreadable)));
+  simulator_.run_for(2s);
+  simulator_.get_network().partition(nodes_[0].get_host(), nodes_[1].get_host());
+  simulator_.run_for(2min);
+  EXPECT_OK(nodes_[0].run([file](FileSystem& fs) { return fs.append(file, Buffer::copy_from("a")); }));
+  EXPECT_LE(simulator_.get_counter_total("lapse_count"), 2);
 }
 
 TEST(ManagerLinkTest, NodeThatReachesOnlyOneOfThreeManagersIsNotExpelled) {
