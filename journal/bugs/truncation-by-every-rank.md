@@ -27,7 +27,7 @@ A truncation to a new size costs one more round trip to the metanode.
 
 ## What remains
 
-- These calls still move the role, at a message to each node that has the file open: `chmod`, `chown`, an explicit time, and each truncation that changes the size, as `O_TRUNC` does once another rank has written. A `chown` also notifies those nodes.
+- These calls still move the role, at a message to each node that has the file open: `chmod`, `chown`, an explicit time, and each truncation that changes the size, as `O_TRUNC` does once another rank has written. A `chown` also notifies those nodes. `ChangesOfTheOwnerCostLinearMessages` is an expected failure.
 - If the reply to the request is lost, the call runs again. It can then fail although it has advanced the times, if another node has removed the file or the permission meanwhile.
 
 ## Tests

@@ -22,6 +22,7 @@ Each error of that step, such as ENOSPC, becomes EIO, so none restarts the call.
 
 An explicit time also starts a generation. After one, a call with `FALLOC_FL_KEEP_SIZE` can therefore lack its reservations beyond the size. The step takes no quota credit, as before.
 
-## Test
+## Tests
 
+The two expected failures on real mounts passed with the fix. They depended on the timing of pauses, and were replaced by
 `LapseTest.ReplayedZeroingKeepsTheLaterChangesOfAnotherNode`. Its check of the allocated bytes fails without the guard `zeroing_before_truncation`.

@@ -1,5 +1,6 @@
 // Equal calls by all ranks of a job cost a number of messages that is linear in the number of calls.
 
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "file_system_fixture.h"
@@ -123,6 +124,13 @@ TEST_F(CollectiveCallTest, UpdatesOfTheTimesCostLinearMessages) {
   start_calls(2 * kNodeCount, make_attribute_call({.access_time = AttributeChanges::kCurrentTime,
                                                    .modification_time = AttributeChanges::kCurrentTime}));
   EXPECT_LE(measure_frames_per_call(), 50);
+}
+
+// An expected failure: each call moves the metanode role, and notifies all holders of the open token.
+TEST_F(CollectiveCallTest, ChangesOfTheOwnerCostLinearMessages) {
+  start_calls(kNodeCount / 4, make_attribute_call({.user_id = 7}));
+  const uint64_t frame_count = measure_frames_per_call();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(frame_count, 100), "frame_count");
 }
 
 TEST_F(CollectiveCallTest, RenamesOntoOneNameTakeLinearAttempts) {
