@@ -24,6 +24,13 @@ The review also suspected a report for each EIO of a descriptor from before an e
 
 A report takes one more hop if over 4 other nodes have the file open, and waits up to 50 ms for its batch on each level. A paused coordinator delays it by 1 s, as a paused relay does. A change that does not stall sends nothing more.
 
+The first version doubled the delay after each coordinator. An independent test, model-labelled, paused the first four under a lease of 120 s and an `operation_timeout` of 8 s. The report then came after the timeout, and `sendfile` missed the extension.
+Now a coordinator that answers no probe doubles the index instead, so the report passes `n` silent ones after about log2(`n`) + 1 delays. `PassesManySilentCoordinatorsBeforeTheirLeasesEnd` fails without the guard `silent_coordinator`.
+
+The run on 500 mounts and 8 cores could not be judged on the available machine, whose load average was 300 to 900. In four runs on 8 shared cores, the leader lost its lease and the writes timed out before their nodes had resumed; the sampled node had sent no notice.
+The control with an `operation_timeout` of 120 s failed there too. The daemons ended with at most 49,524 descriptors.
+One run on all 32 shared cores had no error. Its last write ended 7.9 s after the outage, and the descriptors rose from 27,994 to 32,005. The old code also passed on 32 idle cores.
+
 ## Tests
 
 `CollectiveCallTest` simulates 200 nodes with two ranks each. It counts all frames from the end of an outage of 45 s, including those of the resumption.

@@ -10,6 +10,13 @@ namespace {
 // Up to this many other holders, a coordinator would save few messages.
 constexpr size_t kMaxUncoordinatedHolderCount = 4;
 
+// Adds `node` to `responsive_nodes` once it answers.
+Task<> probe_node(const NodeContext& context, Incarnation node, std::set<Incarnation>& responsive_nodes) {
+  const auto reply = co_await call_optional_member<proto::ReadClockReply>(
+      context, node, proto::ReadClockRequest(), Duration::max());
+  if (reply.ok()) responsive_nodes.insert(node);
+}
+
 }  // namespace
 
 StallReporter::StallReporter(const NodeContext& context, rpc::RpcServer& server)
@@ -24,8 +31,9 @@ Task<> StallReporter::report_to_holders(InodeId inode) {
   return local_batcher_.submit_report(inode, context_.membership.get_incarnation());
 }
 
-// A coordinator that has not answered may be paused, or may wait for a silent holder. So the next one is
-// called in addition, after a delay that doubles.
+// If a coordinator has not finished after a delay, a further one is called. One that answers a probe probably
+// waits for a silent holder, so the delay doubles. Otherwise the index doubles, because neighbors fail
+// together.
 Task<> StallReporter::send_report(InodeId inode, std::set<Incarnation>) {
   std::set<Incarnation> holders =
       co_await context_.holders.list_other_holders({inode, token::TokenKind::kOpen});
@@ -34,19 +42,29 @@ Task<> StallReporter::send_report(InodeId inode, std::set<Incarnation>) {
     co_return co_await send_notices(inode, std::move(holders));
 
   const Incarnation self = context_.membership.get_incarnation();
+  std::vector<Incarnation> coordinators;
+  for (const Incarnation holder : holders) {
+    if (holder < self && context_.is_active(holder)) coordinators.push_back(holder);
+  }
+  coordinators.push_back(self);
   Event finished;
   Condition call_ended;
+  std::set<Incarnation> responsive_nodes;
   TaskGroup calls(context_.runtime);
   Duration delay = std::min(kRelayTimeout, context_.config.operation_timeout / 16);
-  holders.insert(self);
-  for (const Incarnation coordinator : holders) {
-    if (coordinator != self && !context_.is_active(coordinator)) continue;
+  for (size_t index = 0; !finished.is_set();) {
+    const Incarnation coordinator = coordinators[std::min(index, coordinators.size() - 1)];
     calls.spawn(call_coordinator(inode, coordinator, finished, call_ended));
     if (coordinator == self || !GYREFS_GUARD(stall_report_failover)) break;
-    if (!co_await call_ended.wait_until(context_.runtime.get_time() + delay))
+    calls.spawn(probe_node(context_, coordinator, responsive_nodes));
+    co_await call_ended.wait_until(context_.runtime.get_time() + delay);
+    if (responsive_nodes.contains(coordinator) || !GYREFS_GUARD(silent_coordinator)) {
       delay = std::min(2 * delay, context_.config.operation_timeout);
-    if (finished.is_set()) break;
-    context_.count_event("probe_stall_report_failover");
+      ++index;
+    } else {
+      index = 2 * index + 1;
+    }
+    if (!finished.is_set()) context_.count_event("probe_stall_report_failover");
   }
   co_await finished.wait();
 }

@@ -187,6 +187,16 @@ TEST_F(StallReportTest, ReachesTheHoldersIfTheCoordinatorIsPaused) {
   EXPECT_FALSE(results_[0]->has_value());
 }
 
+TEST_F(StallReportTest, PassesManySilentCoordinatorsBeforeTheirLeasesEnd) {
+  constexpr size_t kPausedCount = 6;
+  // The delay of the failover is 1/16 of this.
+  simulator_.get_config().operation_timeout = 8s;
+  report_stalled_write();
+  for (size_t index = 0; index < kPausedCount; ++index) nodes_[index].get_process().pause();
+  simulator_.run_for(2800ms);
+  EXPECT_EQ(count_suspended_kernels(), kNodeCount - kPausedCount);
+}
+
 TEST_F(StallReportTest, IsNotDelayedByAnEarlierReportThatWaitsForASilentHolder) {
   writer_.write(inode_, 0, "x");
   nodes_[kNodeCount - 2].get_process().pause();
