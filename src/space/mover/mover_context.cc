@@ -1,5 +1,7 @@
 #include "space/mover/mover_context.h"
 
+#include "space/mover/bounded_packing.h"
+
 namespace gyrefs::space {
 namespace {
 
@@ -149,13 +151,13 @@ Task<bool> MoverContext::execute_packing(std::unique_ptr<RegionMove> move) const
 
 std::shared_ptr<const PackedRanges> pack_live_bytes(const Region& region) {
   const RegionLayout& layout = region.layout;
-  auto packing = std::make_shared<const PackedRanges>(region.live_bytes);
-  if (packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize) return packing;
-  if (layout.packing) return nullptr;
-  RangeSet bytes;
-  for (const Range& rows : region.get_live_rows().get_ranges()) bytes.insert(layout.get_bytes(rows));
-  packing = std::make_shared<const PackedRanges>(bytes);
-  return packing->get_encoding().size() <= PackedRanges::kMaxEncodedSize ? packing : nullptr;
+  RangeSet readable_bytes;
+  for (const Range& rows : region.get_live_rows().get_ranges()) {
+    const Range span = layout.get_bytes(rows);
+    for (const Range& bytes : layout.packing ? layout.packing->get_ranges(span) : std::vector{span})
+      readable_bytes.insert(bytes);
+  }
+  return make_bounded_packing(region.live_bytes, readable_bytes);
 }
 
 std::optional<size_t> find_shard_index(const RegionLayout& layout, DiskId disk) {

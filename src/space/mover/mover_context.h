@@ -60,7 +60,8 @@ struct MoverContext {
   Task<> commit_table() const { (co_await table.commit()).IgnoreError(); }
 };
 
-// Returns the live bytes, or their whole rows if the list of the bytes is too long. Returns null if both are.
+// Returns the live bytes, with some dead ones if their list is too long. Returns null if even the list of the
+// live rows is.
 std::shared_ptr<const PackedRanges> pack_live_bytes(const Region& region);
 
 // Returns the index of the shard of `layout` on `disk`.

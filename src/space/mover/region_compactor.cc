@@ -28,6 +28,13 @@ double compute_size_ratio(const Region& region, StripeShape shape) {
          static_cast<double>(std::max<uint64_t>(1, region.get_sector_count()));
 }
 
+// The dead grade of a region also counts the dead bytes that `packing` keeps.
+bool has_negligible_gain(const Region& region, const RegionLayout& target, const PackedRanges& packing) {
+  return !region.is_narrowed && packing.get_packed_size() > region.live_bytes.get_total_length() &&
+         target.row_count * target.shards.size() * kDeadGradeCount >
+             region.get_sector_count() * (kDeadGradeCount - 1);
+}
+
 }  // namespace
 
 RegionCompactor::RegionCompactor(const MoverContext& context)
@@ -181,7 +188,7 @@ bool RegionCompactor::start_job(Candidate& candidate) {
   }
   const std::shared_ptr<const PackedRanges> packing = pack_live_bytes(region);
   target = packing ? place_target(region, packing->get_packed_size()) : std::nullopt;
-  if (!target || !is_improvement(region, *target)) {
+  if (!target || !is_improvement(region, *target) || has_negligible_gain(region, *target, *packing)) {
     // The region has too many ranges, and listing them is expensive.
     candidate.failure_count = kMaxPromptAttemptCount;
     candidate.retry_time = context_.get_time() + kCompactionDelay;
