@@ -15,6 +15,8 @@ struct StoredPayload {
 // The state of one FileSystem::prepare_write.
 struct PreparedWrite {
   Buffer data;
+  // The write was queued at this time. TimePoint::max() once a write has used this preparation.
+  TimePoint start_time;
   // Set once `payload` has its value, or storing it has failed.
   Event stored;
   // Empty again after a write has taken it, or after it has been discarded.

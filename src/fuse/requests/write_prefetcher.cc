@@ -191,7 +191,8 @@ Task<> WritePrefetcher::prefetch_write(Writer& writer, QueuedWrite write) {
   const Status status = co_await node_.call(deadline, &fs::FileSystem::prepare_write, writer.file,
                                             write.offset, *data, is_obsolete);
   transfer.reset();
-  if (status.ok()) co_await runtime.sleep_until(deadline);
+  // A preparation without space shows since when its write has waited, which saves it a reclamation.
+  if (status.ok() || has_error(status, ENOSPC)) co_await runtime.sleep_until(deadline);
 }
 
 }  // namespace gyrefs::fuse

@@ -33,11 +33,13 @@ class ExtentStore {
   // `wait_for_space`, as soon as the space manager has none or does not answer promptly. A write that takes
   // preallocated space may omit its last partial row, so that its padding stays within what the
   // preallocation has paid for. A write that still waits for space after `call_deadline` fails with EIO.
-  // With `is_speculative`, the first refusal gives ENOSPC, without a reclamation.
+  // With `is_speculative`, the first refusal gives ENOSPC, without a reclamation. For `queue_time`, see
+  // SpaceDemand.
   Task<Result<std::vector<Extent>>> write(Buffer data, bool wait_for_space = true,
                                           PreallocationCheck check = {},
                                           TimePoint call_deadline = TimePoint::max(),
-                                          bool is_speculative = false);
+                                          bool is_speculative = false,
+                                          TimePoint queue_time = TimePoint::max());
   // Like a speculative write, but sets `allocated` once it has its space. It then fails only if a disk fails,
   // and no space is left for the repetition.
   Task<Result<std::vector<Extent>>> write_behind(Buffer data, Event& allocated);
