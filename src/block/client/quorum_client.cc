@@ -49,6 +49,7 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_set(std::shared_ptr<co
     co_await operation->changed.wait();
     if (operation->is_misdirected) co_return replies;
     reply_count = 0;
+    discard_refusals_of_unavailable_disks(*operation);
     for (const Operation::Slot& slot : operation->slots) {
       if (!slot.reply) continue;
       if (is_refusal(*slot.reply)) co_return std::vector<Reply>{*slot.reply};
@@ -59,6 +60,19 @@ Task<std::vector<QuorumClient::Reply>> QuorumClient::call_set(std::shared_ptr<co
     if (slot.reply) replies.push_back(*std::exchange(slot.reply, std::nullopt));
   }
   co_return replies;
+}
+
+void QuorumClient::discard_refusals_of_unavailable_disks(Operation& operation) const {
+  const auto is_available = [&](const Operation::Slot& slot) {
+    return !environment_.disk_directory.is_unavailable(slot.disk);
+  };
+  for (Operation::Slot& slot : operation.slots) {
+    // The view of a new leader has no disk as up.
+    if (slot.reply && slot.reply->outcome() == Reply::NO_SPACE && !is_available(slot) &&
+        std::cmp_greater_equal(std::ranges::count_if(operation.slots, is_available), get_majority()) &&
+        GYREFS_GUARD(hung_disk_refusal))
+      slot.reply.reset();
+  }
 }
 
 Task<std::vector<QuorumClient::Reply>> QuorumClient::write_to_majority(std::shared_ptr<Request> request) {

@@ -66,6 +66,8 @@ class QuorumClient {
   Task<> send_request(std::shared_ptr<Operation> operation, size_t slot_index, Semaphore::Permit permit);
   Task<Result<Reply>> call_server(DiskId disk, const Request& request, rpc::CallOptions options = {});
   void record_change_count(ReplicaSetId replica_set, const Reply& reply);
+  // A hung disk cannot free space, so its NO_SPACE is ignored while a majority of the replicas is available.
+  void discard_refusals_of_unavailable_disks(Operation& operation) const;
   void discard_superseded_replies(Operation& operation);
   Task<> poll_server(DiskId disk);
 

@@ -1,5 +1,6 @@
 #include "block/client/usage_monitor.h"
 
+#include "base/guard.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::block {
@@ -29,8 +30,12 @@ bool UsageMonitor::is_congested() const {
 }
 
 bool UsageMonitor::is_out_of_space(MetadataUse use) const {
-  return std::ranges::any_of(polled_disks_,
-                             [&](DiskId disk) { return block::is_out_of_space(usages_.at(disk), use, 0); });
+  return std::ranges::any_of(polled_disks_, [&](DiskId disk) {
+    // A hung disk still reports its usage, but cannot free anything, and the other replicas decide without
+    // it.
+    if (GYREFS_GUARD(hung_disk_usage) && environment_.disk_directory.is_unavailable(disk)) return false;
+    return block::is_out_of_space(usages_.at(disk), use, 0);
+  });
 }
 
 Task<> UsageMonitor::refresh_usages() {

@@ -25,7 +25,7 @@ class UsageMonitor {
   Task<> refresh_usage(DiskId disk);
 
   const std::map<DiskId, proto::MetadataUsage>& get_usages() const { return usages_; }
-  // These two are true if they hold for any server.
+  // These two are true if they hold for any server. is_out_of_space omits the unavailable disks.
   bool is_congested() const;
   bool is_out_of_space(MetadataUse use) const;
 
