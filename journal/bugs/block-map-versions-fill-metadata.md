@@ -34,9 +34,8 @@ An independent test of the fix, model-labelled, found both.
 
 The first test fails without the guard `version_reservation`, and the second with 16 bytes.
 
-## Open
+## Sectors that are not reserved
 
-The free sectors that a call counts on are not reserved. If other calls take them, a truncation waits, but the flush of a hole punch or an overwrite goes on. The same holds for a snapshot that is created between the estimate and the commit.
-
-A cluster that 0.5.0 has filled with the versions of dirty writes may not open, as an independent test, model-labelled, has shown with `flush_interval = "10s"`. Their replay had no reservation, runs before any
-removal, and uses up the extension of the disk logs. A fix would let that replay wait, and delete a snapshot without the recoveries. It was not attempted.
+The free sectors that a call counts on are not reserved. If other calls took them, a truncation waited, but the flush of a hole punch or an overwrite went on into the space that is kept for removals.
+The same held for a snapshot that was created between the estimate and the commit. Such a flush [now waits too](replay-consumes-log-extension.md), whatever its call has reserved.
+A reservation of sectors was not built: it needs a request to the leader for each write, and would not cover that snapshot, or the writes of 0.5.0.

@@ -37,4 +37,5 @@ By computation, the purge of a million such extents could exceed the levels on d
 Seed 1259 of `--fill-and-delete --delays` reports a call of over 60 s, also without `overdraft_limit`, and no area exceeds 45 units in it. The cause is unknown. The scenario counts a whole scan as one call.
 
 With one of three disks down from the start, `df` stayed below 90% free for 60 s after all files were deleted, in 3 of 8 runs of a variant of `test_full_metadata_area_can_be_emptied`.
-The leader's estimate of that disk's page quota is a possible cause.
+That is no bug, and the guess that the leader's estimate of the page quota caused it was wrong. After `long_disk_outage`, `df` counts only what the two other disks can store in 1 + 1 stripes.
+An empty file system falls from 100% to 49% free 23 s after the kill, with or without a fill, and returns to 100% with the disk. The runs that failed were those whose fill took longer than that.

@@ -73,6 +73,12 @@ bool is_overfull(const proto::MetadataUsage& usage) {
          usage.live_bytes() >= get_level_bytes(usage, kWriteLevel);
 }
 
+bool permits_overdraft(const proto::MetadataUsage& usage, MetadataUse use) {
+  if (use != MetadataUse::kFlush) return use == MetadataUse::kReclamation || !is_overfull(usage);
+  return get_permanent_bytes(usage) < get_level_bytes(usage, kTransactionLevel) ||
+         usage.live_bytes() < get_level_bytes(usage, kWriteLevel);
+}
+
 bool is_congested(const proto::MetadataUsage& usage) {
   return 2 * get_reservable_bytes(usage, MetadataUse::kGrowth) < get_call_budget(usage);
 }

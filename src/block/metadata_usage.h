@@ -53,8 +53,10 @@ uint64_t get_max_surplus(const proto::MetadataUsage& usage, MetadataUse use, int
 uint64_t get_fair_share(const proto::MetadataUsage& usage);
 // True if only a removal can make `byte_count` bytes reservable for `use`. Never true for a transaction.
 bool is_out_of_space(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count);
-// True if the area has space only for kReclamation.
+// True if the area has no space for kTransaction.
 bool is_overfull(const proto::MetadataUsage& usage);
+// True if a transaction for `use` may exceed kTransactionLevel.
+bool permits_overdraft(const proto::MetadataUsage& usage, MetadataUse use);
 // True if logs and reservations take more than half of the space that the permanent bytes leave for growth.
 bool is_congested(const proto::MetadataUsage& usage);
 // True if the reservations of transactions, which `usage` includes, may become permanent bytes although no

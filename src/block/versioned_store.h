@@ -33,12 +33,12 @@ enum class MetadataUse : uint8_t {
   kDeallocation,
   // The replacement of inline data by extents, which lowers the permanent bytes.
   kCompaction,
-  // The log record and the checkpoint of a transaction. Never fails with ENOSPC, but waits while the
-  // permanent
-  // bytes are beyond its level.
+  // The log record and the checkpoint of a transaction. It waits for a removal while the area is overfull.
   kTransaction,
   // The same for a transaction that freeing space depends on. It is admitted at any level (I11).
   kReclamation,
+  // The same for the mappings of a flush or a replay. It leaves the top of the extension to kReclamation.
+  kFlush,
 };
 
 constexpr bool is_for_transaction(MetadataUse use) { return use >= MetadataUse::kTransaction; }

@@ -1,5 +1,7 @@
 #include "fs/write_replay.h"
 
+#include <ranges>
+
 #include "fs/client/metanode_client.h"
 #include "fs/inode_format.h"
 #include "fs/inode_salvage.h"
@@ -9,6 +11,17 @@ namespace gyrefs::fs {
 namespace {
 
 constexpr uint64_t kConcurrentInodeCount = 64;
+// Between two attempts of the inodes of one replay that wait for metadata space.
+constexpr Duration kSpaceRetryInterval = 250ms;
+
+// What the inodes of one replay share.
+struct ReplayState {
+  ReplayProgress& progress;
+  Semaphore slots{kConcurrentInodeCount};
+  Mutex retry_mutex{1};
+  // False once a batch has been applied since the last refusal.
+  bool lacks_space = false;
+};
 
 struct InodeRecords {
   std::map<uint64_t, proto::WriteRecord> write_by_sequence;
@@ -33,25 +46,37 @@ proto::WriteRecord make_loss_record(const proto::WriteRecord& intent_record, uin
   return record;
 }
 
-Task<> replay_inode(const NodeContext& context, InodeCache& inodes, Semaphore& slots, Incarnation writer,
+Task<> replay_inode(const NodeContext& context, InodeCache& inodes, ReplayState& state, Incarnation writer,
                     InodeId id, InodeRecords logged) {
-  const Semaphore::Permit slot = co_await slots.acquire();
+  Semaphore::Permit slot = co_await state.slots.acquire();
+  // The slot is released meanwhile, so that the inodes without versions are replayed.
+  const auto wait_for_space = [&]() -> Task<> {
+    state.lacks_space = true;
+    state.progress.space_wait_started.set();
+    slot.reset();
+    Mutex::Permit lock = co_await state.retry_mutex.acquire();
+    if (state.lacks_space) co_await context.runtime.sleep_for(kSpaceRetryInterval);
+    lock.reset();
+    slot = co_await state.slots.acquire();
+  };
   const InodeReference inode = inodes.get(id);
   std::vector<proto::WriteRecord> records = std::move(logged.allocations);
   for (auto& [sequence, record] : logged.write_by_sequence) records.push_back(std::move(record));
   for (auto begin = records.begin(); begin != records.end();) {
     const auto end = begin + static_cast<ptrdiff_t>(get_batch_length(begin, records.end(), std::identity()));
     co_await send_write_batch(context, *inode, writer,
-                              {std::make_move_iterator(begin), std::make_move_iterator(end)});
+                              {std::make_move_iterator(begin), std::make_move_iterator(end)}, wait_for_space);
+    state.lacks_space = false;
     context.count_event("probe_replayed_write_batch");
     begin = end;
   }
+  if (state.progress.unreplayed_inodes) state.progress.unreplayed_inodes->erase(id);
 }
 
 }  // namespace
 
-Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, Incarnation writer,
-                              Epoch epoch) {
+Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, Incarnation writer, Epoch epoch,
+                              ReplayProgress& progress) {
   storage::SealedLog log =
       co_await storage::seal_log(context, context.blocks, block::KeySpace::kWriteLog, writer, epoch);
 
@@ -78,7 +103,12 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
   }
   if (!GYREFS_GUARD(write_replay)) records_by_inode.clear();
 
-  Semaphore slots(kConcurrentInodeCount);
+  if (log.status.ok()) {
+    const auto ids = std::views::keys(records_by_inode);
+    progress.unreplayed_inodes.emplace(ids.begin(), ids.end());
+  }
+
+  ReplayState state{progress};
   std::vector<Task<>> steps;
   // The lost part of a damaged log may name extents that files refer to.
   std::optional<std::string> snapshot;
@@ -92,7 +122,7 @@ Task<Status> replay_write_log(const NodeContext& context, InodeCache& inodes, In
       records.write_by_sequence[sequence] =
           make_loss_record(*records.intent_record, sequence, ClockReading::read(context));
     }
-    steps.push_back(replay_inode(context, inodes, slots, writer, id, std::move(records)));
+    steps.push_back(replay_inode(context, inodes, state, writer, id, std::move(records)));
   }
   co_await run_all(context.runtime, std::move(steps));
   co_return log.status;

@@ -4,6 +4,7 @@
 
 #include "fs/node.h"
 #include "manager/recovery.h"
+#include "manager/replay_poller.h"
 #include "manager/snapshot_manager.h"
 #include "proto/manager.pb.h"
 #include "space/server/space_manager.h"
@@ -70,7 +71,9 @@ struct Quiescer {
 Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster::ClusterManager& manager) {
   const fs::NodeContext& context = node.get_context();
   cluster::Membership& membership = context.membership;
-  const token::TokenServer token_server(context, membership, server);
+  token::TokenServer token_server(context, membership, server);
+  TaskGroup replay_poller(context.tasks);
+  replay_poller.spawn(poll_unreplayed_inodes(context, token_server));
   while (membership.get_view().leader != membership.get_incarnation())
     co_await membership.get_view_condition().wait();
 
@@ -85,7 +88,7 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
   });
   QuotaManager quotas(context, server, node.get_objects(), manager);
   co_await wait_for_predecessors(membership, cluster::MemberState::kFenced);
-  const Recovery recovery(node, manager, quotas);
+  const Recovery recovery(node, server, manager, quotas);
   co_await wait_for_predecessors(membership, cluster::MemberState::kMetadataReplayed);
   quotas.start();
   const SnapshotManager snapshots(context, server, node.get_inodes(), manager);

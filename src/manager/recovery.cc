@@ -2,21 +2,23 @@
 
 #include "base/invariant.h"
 #include "base/timeouts.h"
-#include "fs/write_replay.h"
 #include "manager/lost_log.h"
 #include "manager/reservation_releaser.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::manager {
 
-Recovery::Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager, QuotaManager& quotas)
+Recovery::Recovery(fs::NodeInstance& node, rpc::RpcServer& server, cluster::ClusterManager& manager,
+                   QuotaManager& quotas)
     : node_(node),
       context_(node.get_context()),
       manager_(manager),
       quotas_(quotas),
       self_(context_.membership.get_incarnation()),
       replay_step_bytes_(context_.blocks.get_step_size()),
-      tasks_(context_.tasks) {
+      tasks_(context_.tasks),
+      service_(context_, server) {
+  service_.add_method(this, &Recovery::list_unreplayed_inodes);
   tasks_.spawn(dispatch_members());
   tasks_.spawn(evict_inodes_periodically());
   tasks_.spawn(run_reservation_releases(context_));
@@ -56,8 +58,9 @@ Task<> Recovery::replay_metadata(Members members) {
 }
 
 Task<> Recovery::replay_writes(Members members) {
-  co_await run_step(std::move(members), &Recovery::replay_member_writes, cluster::MemberState::kRecovered,
+  co_await run_step(members, &Recovery::replay_member_writes, cluster::MemberState::kRecovered,
                     "dirty writes");
+  for (const Incarnation member : members) write_replays_.erase(member);
   // A manager is a metanode only for as long as a replay needs one.
   co_await node_.get_inodes().evict_all();
 }
@@ -94,11 +97,41 @@ Task<Status> Recovery::replay_member_metadata(Incarnation member, Epoch epoch) {
 Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
   GYREFS_CHECK_INVARIANT(
       I12, context_.membership.get_view().get_state(member) >= cluster::MemberState::kMetadataReplayed);
-  const Status status = co_await fs::replay_write_log(context_, node_.get_inodes(), member, epoch);
+  fs::ReplayProgress& progress = write_replays_[member];
+  TaskGroup space_wait(context_.runtime);
+  space_wait.spawn(handle_space_wait(member, epoch, progress));
+  const Status status = co_await fs::replay_write_log(context_, node_.get_inodes(), member, epoch, progress);
+  if (progress.space_wait_started.is_set()) co_await space_wait.join();
   CO_RETURN_IF_ERROR(co_await accept_lost_log(member, status));
+  co_await adopt_cleanups(member, epoch);
+  co_return Status();
+}
+
+Task<> Recovery::adopt_cleanups(Incarnation member, Epoch epoch) {
   co_await node_.get_cleaner().adopt(
       co_await storage::read_cleanup_set(context_, context_.blocks, member, epoch));
-  co_return Status();
+}
+
+// The space may have to come from the files that the member has unlinked.
+Task<> Recovery::handle_space_wait(Incarnation member, Epoch epoch, fs::ReplayProgress& progress) {
+  co_await progress.space_wait_started.wait();
+  context_.logger.warn(
+      "the replay of the dirty writes of {} waits for metadata space; delete files or snapshots",
+      context_.membership.get_view().describe_member(member));
+  co_await adopt_cleanups(member, epoch);
+}
+
+Task<Result<proto::ListUnreplayedInodesReply>> Recovery::list_unreplayed_inodes(
+    const proto::ListUnreplayedInodesRequest&, rpc::CallContext&) {
+  proto::ListUnreplayedInodesReply reply;
+  const auto is_waiting = [](const auto& entry) { return entry.second.space_wait_started.is_set(); };
+  if (std::ranges::none_of(write_replays_, is_waiting)) co_return reply;
+  for (const auto& [member, progress] : write_replays_) {
+    if (!progress.unreplayed_inodes) continue;
+    reply.add_members(member);
+    reply.mutable_inodes()->Add(progress.unreplayed_inodes->begin(), progress.unreplayed_inodes->end());
+  }
+  co_return reply;
 }
 
 Task<Status> Recovery::accept_lost_log(Incarnation member, Status replay_status) {

@@ -4,7 +4,9 @@
 
 #include "cluster/cluster_manager.h"
 #include "fs/node_instance.h"
+#include "fs/write_replay.h"
 #include "manager/quota/quota_manager.h"
+#include "proto/manager.pb.h"
 
 namespace gyrefs::manager {
 
@@ -13,7 +15,8 @@ namespace gyrefs::manager {
 class Recovery {
  public:
   // Every earlier leader is fenced.
-  Recovery(fs::NodeInstance& node, cluster::ClusterManager& manager, QuotaManager& quotas);
+  Recovery(fs::NodeInstance& node, rpc::RpcServer& server, cluster::ClusterManager& manager,
+           QuotaManager& quotas);
 
  private:
   using Members = std::vector<Incarnation>;
@@ -25,6 +28,10 @@ class Recovery {
   Task<> retire_logs(Members members);
   Task<Status> replay_member_metadata(Incarnation member, Epoch epoch);
   Task<Status> replay_member_writes(Incarnation member, Epoch epoch);
+  Task<> adopt_cleanups(Incarnation member, Epoch epoch);
+  Task<> handle_space_wait(Incarnation member, Epoch epoch, fs::ReplayProgress& progress);
+  Task<Result<proto::ListUnreplayedInodesReply>> list_unreplayed_inodes(
+      const proto::ListUnreplayedInodesRequest&, rpc::CallContext&);
   // Another replay would not read more of a damaged log, so this records the loss and returns success.
   Task<Status> accept_lost_log(Incarnation member, Status replay_status);
   // Runs `step` for each member, and then advances the member to `state`. A step fails only if its epoch is
@@ -41,8 +48,10 @@ class Recovery {
   std::map<Incarnation, cluster::MemberState> dispatched_states_;
   // The first epoch in which this leader saw each member fenced.
   std::map<Incarnation, Epoch> fence_epochs_;
+  std::map<Incarnation, fs::ReplayProgress> write_replays_;
   Semaphore replay_step_bytes_;
   TaskGroup tasks_;
+  rpc::RpcService service_;
 };
 
 }  // namespace gyrefs::manager

@@ -259,9 +259,11 @@ Task<Status> ObjectStore::apply(Transaction transaction) {
       reservation_.merge(*std::move(reservation));
       break;
     }
-    if ((co_await store.request_credit(transaction.space_use_, demands)).ok()) continue;
+    const Status status = co_await store.request_credit(transaction.space_use_, demands);
+    if (status.ok()) continue;
     is_space_short = true;
     request_checkpoints();
+    if (transaction.is_refusable_ && has_error(status, ENOSPC)) co_return status;
     co_await backoff.wait_for_retry();
   }
   for (const PreparedChange& change : prepared_changes) {

@@ -120,6 +120,11 @@ class Transaction {
   // Admits the transaction however full the metadata areas are. Only for one that freeing space depends on:
   // a step of a removal, whose record is at most VersionedStore::get_step_size, a replay, or a flush.
   void allow_overdraft() { space_use_ = block::MetadataUse::kReclamation; }
+  // ObjectStore::apply then fails with ENOSPC if only a removal can make space for `use`, and does not wait.
+  void allow_refusal(block::MetadataUse use = block::MetadataUse::kTransaction) {
+    space_use_ = use;
+    is_refusable_ = true;
+  }
   // These are added to the store's usage totals.
   UsageTable& get_usage_changes() { return usage_changes_; }
   // `listener` is called when the transaction enters the log.
@@ -142,6 +147,7 @@ class Transaction {
   UsageTable usage_changes_;
   std::function<void(LogPosition)> position_listener_;
   block::MetadataUse space_use_ = block::MetadataUse::kTransaction;
+  bool is_refusable_ = false;
   Status status_;
 };
 

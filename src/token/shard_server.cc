@@ -30,8 +30,7 @@ void ShardServer::send_grant(Incarnation client, const TokenMessage& request, Ra
   // A member that has not reported may hold a conflicting token until its recovery step.
   for (const Incarnation member :
        shards_[get_shard_index(request.inode, shards_.size())].unreported_members) {
-    GYREFS_CHECK_INVARIANT(
-        I13, membership_.get_view().get_state(member) >= handler_.get_release_state(request.kind));
+    GYREFS_CHECK_INVARIANT(I13, has_passed_release(member, request));
   }
   TokenMessage grant = request.make_reply(MessageType::kGrant);
   grant.mode = request.mode;
@@ -73,6 +72,11 @@ size_t ShardServer::count_reported_shards(Incarnation client) const {
   return std::ranges::count_if(shards_, [&](const Shard& shard) {
     return shard.is_assigned && !shard.unreported_members.contains(client);
   });
+}
+
+void ShardServer::set_unreplayed_inodes(UnreplayedInodes unreplayed) {
+  unreplayed_ = std::move(unreplayed);
+  for (Shard& shard : shards_) serve_deferred_requests(shard);
 }
 
 Task<> ShardServer::watch_view() {
@@ -123,6 +127,10 @@ void ShardServer::advance_rebuild(Shard& shard) {
   } else {
     environment_.count_event("probe_token_rebuild_waits_for_recovery");
   }
+  serve_deferred_requests(shard);
+}
+
+void ShardServer::serve_deferred_requests(Shard& shard) {
   std::erase_if(shard.deferred_requests, [&](const DeferredRequest& request) {
     if (!is_active(request.client)) return true;
     if (!can_serve(shard, request.message)) return false;
@@ -131,9 +139,18 @@ void ShardServer::advance_rebuild(Shard& shard) {
   });
 }
 
+bool ShardServer::has_passed_release(Incarnation member, const TokenMessage& request) const {
+  const cluster::MemberState state = membership_.get_view().get_state(member);
+  return state >= handler_.get_release_state(request.kind) ||
+         (state == cluster::MemberState::kMetadataReplayed && unreplayed_.is_replayed(member, request.inode));
+}
+
 bool ShardServer::can_serve(const Shard& shard, const TokenMessage& request) const {
-  return shard.rebuild_state >= handler_.get_release_state(request.kind) &&
-         std::ranges::none_of(shard.unreported_members, [&](Incarnation member) {
+  const auto has_passed = [&](Incarnation member) { return has_passed_release(member, request); };
+  const bool is_rebuilt = shard.rebuild_state >= handler_.get_release_state(request.kind) ||
+                          (shard.rebuild_state == cluster::MemberState::kMetadataReplayed &&
+                           std::ranges::all_of(shard.unreported_members, has_passed));
+  return is_rebuilt && std::ranges::none_of(shard.unreported_members, [&](Incarnation member) {
            return membership_.get_view().is_lapsed(member) && handler_.waits_for_lapse(member, request);
          });
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "token/message_streams.h"
+#include "token/unreplayed_inodes.h"
 #include "token/waiter_list.h"
 
 namespace gyrefs::token {
@@ -39,6 +40,8 @@ class ShardServer {
   std::vector<WaiterDescription> list_deferred_requests() const;
   // Returns the number of token shards for which this server knows every token of `client`.
   size_t count_reported_shards(Incarnation client) const;
+  // A rebuild then waits for the write replay of those members only in requests for those inodes.
+  void set_unreplayed_inodes(UnreplayedInodes unreplayed);
 
  private:
   struct DeferredRequest {
@@ -58,6 +61,9 @@ class ShardServer {
   Task<> watch_view();
   void start_rebuild(uint32_t shard_index);
   void advance_rebuild(Shard& shard);
+  void serve_deferred_requests(Shard& shard);
+  // True if no token that the unreported `member` may hold delays `request`, apart from a lapse.
+  bool has_passed_release(Incarnation member, const TokenMessage& request) const;
   bool can_serve(const Shard& shard, const TokenMessage& request) const;
   void answer_view_barriers();
   void receive_message(Incarnation client, const TokenMessage& message);
@@ -67,6 +73,7 @@ class ShardServer {
   Handler& handler_;
   std::vector<Shard> shards_;
   std::list<std::pair<Incarnation, TokenMessage>> view_barriers_;
+  UnreplayedInodes unreplayed_;
   // Of the last view that the handler has applied.
   Epoch handled_epoch_ = 0;
   MessageStreams streams_;

@@ -21,6 +21,8 @@ class TokenServer::Implementation {
     service_.add_method(this, &Implementation::list_writable_inodes);
   }
 
+  TokenService& get_token_service() { return tokens_; }
+
  private:
   Task<Result<proto::ListTokenWaitersReply>> list_waiters(const proto::ListTokenWaitersRequest&,
                                                           rpc::CallContext&) {
@@ -72,5 +74,9 @@ TokenServer::TokenServer(const Environment& environment, cluster::Membership& me
     : implementation_(std::make_unique<Implementation>(environment, membership, server)) {}
 
 TokenServer::~TokenServer() = default;
+
+void TokenServer::set_unreplayed_inodes(UnreplayedInodes unreplayed) {
+  implementation_->get_token_service().set_unreplayed_inodes(std::move(unreplayed));
+}
 
 }  // namespace gyrefs::token

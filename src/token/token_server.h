@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/membership.h"
+#include "token/unreplayed_inodes.h"
 
 namespace gyrefs::token {
 
@@ -13,6 +14,9 @@ class TokenServer {
  public:
   TokenServer(const Environment& environment, cluster::Membership& membership, rpc::RpcServer& server);
   ~TokenServer();
+
+  // Lets a rebuild grant the tokens of all other inodes before those members are recovered.
+  void set_unreplayed_inodes(UnreplayedInodes unreplayed);
 
  private:
   class Implementation;

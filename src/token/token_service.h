@@ -15,6 +15,9 @@ class TokenService : ShardServer::Handler {
   // Returns the inodes of which `holder` has a data write token or the metanode token.
   std::set<InodeId> list_writable_inodes(Incarnation holder) const;
   size_t count_reported_shards(Incarnation holder) const { return shards_.count_reported_shards(holder); }
+  void set_unreplayed_inodes(UnreplayedInodes unreplayed) {
+    shards_.set_unreplayed_inodes(std::move(unreplayed));
+  }
 
  private:
   void handle_message(Incarnation client, const TokenMessage& message) override;

@@ -24,7 +24,8 @@ constexpr Duration kShareTimeout = 1s;
 // A nearly full log reports free_page_bytes only while it waits for the leader's grant of page quota.
 bool needs_removal(const proto::MetadataUsage& usage, MetadataUse use, uint64_t byte_count) {
   const bool awaits_grant = usage.is_nearly_full() && usage.free_page_bytes() > 0;
-  return !awaits_grant && is_out_of_space(usage, use, byte_count);
+  return !awaits_grant &&
+         (is_for_transaction(use) ? !permits_overdraft(usage, use) : is_out_of_space(usage, use, byte_count));
 }
 
 Status make_refusal_error(bool is_full) {

@@ -15,7 +15,7 @@ StoreKey get_promise_key(const StoreKey& key) {
 
 // The top of the log is only for the transactions that free it (I11).
 bool may_overdraw(const proto::MetadataUsage& usage, MetadataUse use) {
-  return use == MetadataUse::kReclamation || !is_overfull(usage) || !GYREFS_GUARD(overdraft_limit);
+  return permits_overdraft(usage, use) || !GYREFS_GUARD(overdraft_limit);
 }
 
 }  // namespace

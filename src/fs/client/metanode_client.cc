@@ -74,7 +74,7 @@ Task<Result<proto::Inode>> request_time_update(const NodeContext& context, Cache
 }
 
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
-                        std::vector<proto::WriteRecord> records) {
+                        std::vector<proto::WriteRecord> records, std::function<Task<>()> wait_for_space) {
   proto::WriteBatchRequest request;
   request.set_writer(writer);
   std::vector<space::Extent> extents;
@@ -82,11 +82,21 @@ Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnat
     collect_extents(record, extents);
     *request.add_records() = std::move(record);
   }
-  for (Backoff backoff(context.runtime, kSlowRetry);; co_await backoff.wait_for_retry()) {
+  for (Backoff backoff(context.runtime, kSlowRetry);;) {
     const auto reply = co_await call_metanode<proto::MetanodeAcknowledgement>(context, inode, request);
     if (reply.ok()) co_return;
     if (has_error(reply, ESTALE)) break;
-    context.logger.error("inode {}: cannot apply a write batch: {}", inode.id, reply.status().ToString());
+    const bool lacks_space = has_error(reply, ENOSPC);
+    if (lacks_space) {
+      context.count_event("write_batch_space_wait_count");
+    } else {
+      context.logger.error("inode {}: cannot apply a write batch: {}", inode.id, reply.status().ToString());
+    }
+    if (lacks_space && wait_for_space) {
+      co_await wait_for_space();
+    } else {
+      co_await backoff.wait_for_retry();
+    }
   }
   // An earlier attempt may have been applied. The deletion frees its extents too, and a second free is
   // harmless.

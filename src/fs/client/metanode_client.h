@@ -91,8 +91,9 @@ Task<Result<proto::Inode>> request_time_update(const NodeContext& context, Cache
 
 // Applies the `records` of `writer` at the metanode, exactly once, or frees their extents if the inode is
 // deleted. The metanode salvages an unreadable inode, so only a failover or further damage makes it retry.
+// So can an overfull metadata area. `wait_for_space` then replaces the backoff.
 Task<> send_write_batch(const NodeContext& context, CachedInode& inode, Incarnation writer,
-                        std::vector<proto::WriteRecord> records);
+                        std::vector<proto::WriteRecord> records, std::function<Task<>()> wait_for_space = {});
 
 // With `is_relative_to_size`, these two add the committed size to `range`.
 Task<Result<proto::GetAllocationReply>> fetch_allocation(const NodeContext& context, CachedInode& inode,

@@ -191,7 +191,10 @@ Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::v
     CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, preallocations, max_count));
   }
   std::erase_if(mappings, [](const Mapping& mapping) { return mapping.range.is_empty(); });
-  for (Mapping& mapping : mappings) mapping.birth = inode.snapshots.epoch;
+  for (Mapping& mapping : mappings) {
+    mapping.birth = inode.snapshots.epoch;
+    change.adds_mappings |= mapping.kind != Mapping::Kind::kHole;
+  }
   std::vector<std::pair<Range, size_t>> order;
   order.reserve(mappings.size());
   for (const Mapping& mapping : mappings) order.emplace_back(mapping.range, order.size());

@@ -73,6 +73,8 @@ enum class ChangeKind : uint8_t {
   kTruncation,
   // It removes more than it adds to the headers, so only its versions need space.
   kRemoval,
+  // A flush or a replay. Only an overfull area can refuse it, and its sender then repeats it.
+  kWriteBatch,
   // It belongs to a call that has reserved its space and can no longer fail, or no call can skip it.
   kCommitted,
 };
@@ -92,6 +94,8 @@ struct InodeChange {
   // Inodes that the change leaves with pending frees, or without a link.
   std::set<InodeId> cleanup_inodes;
   uint64_t version_count = 0;
+  // Set by overwrite_block_map, unless it stores only holes.
+  bool adds_mappings = false;
   // The headers change in no field that a snapshot shows, so they need no versions.
   bool changes_only_versions = false;
 };

@@ -6,6 +6,17 @@
 namespace gyrefs::fs {
 
 Status InodeOwner::admit_growth(InodeChange& change) const {
+  if (change.kind == ChangeKind::kWriteBatch) {
+    // The sectors for versions are not reserved, and the calls of 0.5.0 have reserved nothing for them.
+    if (change.version_count > 0 && GYREFS_GUARD(version_overdraft)) {
+      change.transaction.allow_refusal();
+    } else if (change.adds_mappings) {
+      change.transaction.allow_refusal(block::MetadataUse::kFlush);
+    } else {
+      change.transaction.allow_overdraft();
+    }
+    return {};
+  }
   if (change.kind == ChangeKind::kRemoval || change.kind == ChangeKind::kCommitted)
     change.transaction.allow_overdraft();
   if (change.kind == ChangeKind::kCommitted || !context_.blocks.is_congested() ||

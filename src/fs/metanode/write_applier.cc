@@ -33,7 +33,7 @@ WriteApplier::WriteApplier(const NodeContext& context, InodeOwner& owner, Compac
 Task<Status> WriteApplier::apply(Incarnation caller, const proto::WriteBatchRequest& request) {
   const auto update = std::make_shared<Update>(Update{.caller = caller, .request = &request});
   const Status status = co_await batcher_.submit(request.inode(), update);
-  GYREFS_CHECK_INVARIANT(I11, !has_error(status, ENOSPC));
+  GYREFS_CHECK_INVARIANT(I11, !has_error(status, ENOSPC) || context_.blocks.is_congested());
   if (!status.ok()) co_return status;
   context_.count_event("metanode_batch_count");
   co_return update->status;
@@ -53,7 +53,7 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
       CO_ASSIGN_OR_RETURN(const bool has_freed, co_await owner_.free_earlier_steps(inode));
       if (has_freed) continue;
     }
-    InodeChange change{.kind = ChangeKind::kCommitted};
+    InodeChange change{.kind = ChangeKind::kWriteBatch};
     MergedUpdates merged;
     const auto first_update = update;
     for (; update != batch.end() && merged.byte_count <= max_byte_count; ++update) {
@@ -65,7 +65,7 @@ Task<Status> WriteApplier::commit_batch(InodeId id, const Batch& batch) {
     }
     if (has_excess_entries) {
       update = first_update;
-      change = {.kind = ChangeKind::kCommitted};
+      change = {.kind = ChangeKind::kWriteBatch};
       CO_ASSIGN_OR_RETURN(const bool is_complete,
                           co_await remove_overwritten_entries(inode, change, merged.mappings,
                                                               std::move(merged.preallocations)));

@@ -46,6 +46,14 @@ TEST_P(MetadataLevelTest, OverfullAreaAdmitsOnlyReclamations) {
   EXPECT_TRUE(is_admitted(MetadataUse::kReclamation, 2 * unit_size_));
 }
 
+TEST_P(MetadataLevelTest, FlushLeavesTheExtensionToRemovals) {
+  fill_to_level(kAntiEntropyLevel);
+  EXPECT_TRUE(is_admitted(MetadataUse::kFlush, 100));
+  fill_to_level(kWriteLevel);
+  EXPECT_FALSE(is_admitted(MetadataUse::kFlush, unit_size_));
+  EXPECT_TRUE(is_admitted(MetadataUse::kReclamation, unit_size_));
+}
+
 // Version 0.5.0 could fill a log up to kAntiEntropyLevel.
 TEST_P(MetadataLevelTest, DeadlockedLogHasSpaceForTheStepsOfARemoval) {
   fill_to_level(kAntiEntropyLevel);

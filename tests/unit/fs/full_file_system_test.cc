@@ -7,6 +7,7 @@
 #include "runtime/combinators.h"
 #include "simulation/quota_commands.h"
 #include "simulation/snapshot_commands.h"
+#include "simulator/disabled_guard.h"
 
 namespace gyrefs::fs {
 namespace {
@@ -184,6 +185,44 @@ class FullFileSystemTest : public testing::Test {
     return inodes;
   }
 
+  // The writes to these files stay dirty for a minute.
+  std::vector<InodeId> create_files_with_large_headers(size_t count, size_t header_size) {
+    const InodeId directory = create_inodes(kRootInode, 1, {.mode = S_IFDIR | 0755}).at(0);
+    simulator_.get_config().flush_interval = 1min;
+    const std::vector<InodeId> files = create_inodes(directory, count, {.mode = S_IFREG});
+    // The header of a regular file is this large only with an ACL, which the test replaces by padding.
+    for (const InodeId file : files) {
+      EXPECT_OK(node_.run([&](FileSystem&) -> Task<Status> {
+        InodeOwner& owner = node_.get_instance().get_owner();
+        CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner.take_over_live(file));
+        inode.record.set_symlink_target(std::string(header_size, 'x'));
+        InodeChange change;
+        change.update(inode);
+        co_return co_await owner.commit(std::move(change), inode);
+      }));
+    }
+    return files;
+  }
+
+  // Leaves dirty writes whose versions exceed the disk logs, as 0.5.0 does. Returns their files.
+  std::vector<InodeId> write_without_version_space() {
+    const std::vector<InodeId> files = create_files_with_large_headers(400, 16'000);
+    node_.write(node_.create_file("kept"), 0, "contents");
+    take_snapshot();
+    fill_data_area();
+    finish_background_work();
+    const DisabledGuard guard("version_reservation");
+    for (const InodeId file : files) node_.write(file, 0, "x");
+    return files;
+  }
+
+  void wait_for_refused_batch() {
+    const auto is_refused = [&] { return simulator_.get_counter_total("write_batch_space_wait_count") > 0; };
+    for (int count = 0; count < 120 && !is_refused(); ++count) simulator_.run_for(1s);
+    ASSERT_TRUE(is_refused());
+    simulator_.run_for(3s);
+  }
+
   Simulator simulator_{1, {.fault_tolerance = 1, .log_size = 256 * kKiB}};
   SimulatedCluster cluster_{simulator_, 3, 16 * kMiB, 1};
   TestNode node_{simulator_.add_process("node")};
@@ -273,20 +312,7 @@ TEST_F(FullFileSystemTest, CallWhoseVersionsDoNotFitIsRefusedBeforeItsCommit) {
 }
 
 TEST_F(FullFileSystemTest, EachDirtyWriteReservesTheVersionOfItsHeader) {
-  const InodeId directory = create_inodes(kRootInode, 1, {.mode = S_IFDIR | 0755}).at(0);
-  simulator_.get_config().flush_interval = 1min;
-  const std::vector<InodeId> files = create_inodes(directory, 1200, {.mode = S_IFREG});
-  // The header of a regular file is this large only with an ACL, which the test replaces by padding.
-  for (const InodeId file : files) {
-    ASSERT_OK(node_.run([&](FileSystem&) -> Task<Status> {
-      InodeOwner& owner = node_.get_instance().get_owner();
-      CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner.take_over_live(file));
-      inode.record.set_symlink_target(std::string(4000, 'x'));
-      InodeChange change;
-      change.update(inode);
-      co_return co_await owner.commit(std::move(change), inode);
-    }));
-  }
+  const std::vector<InodeId> files = create_files_with_large_headers(1200, 4000);
   take_snapshot();
   node_.write(node_.create_file("spare"), 0, std::string(512 * kKiB, 's'));
   fill_data_area();
@@ -304,6 +330,52 @@ TEST_F(FullFileSystemTest, EachDirtyWriteReservesTheVersionOfItsHeader) {
   finish_background_work();
   EXPECT_FALSE(was_exhausted_);
   remove_snapshot();
+}
+
+TEST_F(FullFileSystemTest, FlushWhoseVersionsDoNotFitWaitsForTheDeletionOfTheSnapshot) {
+  const std::vector<InodeId> files = write_without_version_space();
+  wait_for_refused_batch();
+  // The space for flushes without versions remains.
+  const std::array demands{block::SpaceDemand{block::KeySpace::kObject, kRootInode, 100}};
+  const Status status = node_.run(
+      [&](FileSystem&) { return get_context().blocks.request_credit(block::MetadataUse::kFlush, demands); });
+  EXPECT_FALSE(has_error(status, ENOSPC));
+  remove_snapshot();
+  TestNode reader(simulator_.add_process("reader"));
+  for (const InodeId file : files) EXPECT_EQ(reader.read_file(file), "x");
+}
+
+TEST_F(FullFileSystemTest, ReplayWhoseVersionsDoNotFitWaitsForTheDeletionOfAnotherFile) {
+  const std::vector<InodeId> files = write_without_version_space();
+  node_.get_process().crash();
+  cluster_.managers[0]->crash();
+  cluster_.managers[0]->restart();
+  wait_for_refused_batch();
+  TestNode node(simulator_.add_process("new-node"));
+  const auto resolve = [&](const std::string& path) {
+    return node.run([&](FileSystem& fs) { return resolve_path(fs, kRootInode, path); }).value();
+  };
+  EXPECT_EQ(node.read_file(resolve("kept")), "contents");
+  const auto start_read = [&](InodeId inode) {
+    return node.start([inode](FileSystem& fs) -> Task<Result<BufferList>> {
+      CO_ASSIGN_OR_RETURN(const FileHandle file, co_await fs.open(inode, OpenMode::kReadable));
+      co_return co_await fs.read(file, 0, 1);
+    });
+  };
+  std::vector<decltype(start_read(0))> reads;
+  std::ranges::transform(files, std::back_inserter(reads), start_read);
+  const auto are_reads_finished = [&] {
+    return std::ranges::all_of(reads, [](const auto& read) { return read->has_value(); });
+  };
+  simulator_.run_for(5s);
+  EXPECT_FALSE(are_reads_finished());
+
+  ASSERT_OK(node.run([](FileSystem& fs) { return fs.unlink(kRootInode, "filler"); }));
+  ASSERT_TRUE(simulator_.run_until(are_reads_finished, TestNode::kTimeLimit));
+  for (const auto& read : reads) EXPECT_EQ(concatenate_buffers(read->value().value()).get_view(), "x");
+  EXPECT_EQ(node.read_file(resolve(".snapshots/first/0/" + std::to_string(files.size()))), "");
+  node.shut_down();
+  EXPECT_THAT(run_checker(simulator_, false).problems, testing::IsEmpty());
 }
 
 TEST_F(FullFileSystemTest, TruncationUnderASnapshotSucceedsIfItsVersionsFitIntoFreeSectors) {
