@@ -69,7 +69,7 @@ using LockedInodes = std::map<InodeId, LockedInode>;
 enum class ChangeKind : uint8_t {
   // Its versions and the growth of its headers need space.
   kRefusable,
-  // A truncation of few bytes. Its header can grow until MetadataAdmission::is_exhausted.
+  // A truncation of few bytes. Without versions, only an overfull area refuses it.
   kTruncation,
   // It removes more than it adds to the headers, so only its versions need space.
   kRemoval,

@@ -17,6 +17,10 @@ Status InodeOwner::admit_growth(InodeChange& change) const {
     }
     return {};
   }
+  if (change.kind == ChangeKind::kTruncation && change.version_count == 0 && GYREFS_GUARD(small_truncation)) {
+    change.transaction.allow_refusal();
+    return {};
+  }
   if (change.kind == ChangeKind::kRemoval || change.kind == ChangeKind::kCommitted)
     change.transaction.allow_overdraft();
   if (change.kind == ChangeKind::kCommitted || !context_.blocks.is_congested() ||
@@ -31,7 +35,6 @@ Status InodeOwner::admit_growth(InodeChange& change) const {
   GYREFS_CHECK_INVARIANT(I11, change.kind != ChangeKind::kRemoval || change.version_count > 0);
   if (change.reservation == nullptr)
     return is_exhausted ? make_error(ENOSPC, "a metadata area is full") : Status();
-  if (change.kind == ChangeKind::kTruncation && change.version_count == 0 && !is_exhausted) return {};
   return change.reservation->check_growth(change.growth);
 }
 

@@ -124,6 +124,21 @@ class FullFileSystemTest : public testing::Test {
     full_used_bytes_ = get_context().blocks.get_page_space().used_bytes;
   }
 
+  // Exceeds the levels of all calls.
+  void add_metadata_until(const std::function<bool()>& predicate) {
+    for (uint64_t index = 0; !predicate(); ++index) {
+      ASSERT_OK(node_.run([&](FileSystem&) -> Task<Status> {
+        InodeOwner& owner = node_.get_instance().get_owner();
+        CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner.take_over_live(kRootInode));
+        InodeChange change{.kind = ChangeKind::kCommitted};
+        change.transaction.put(*root.object, make_key(KeyPrefix::kExtendedAttribute, index),
+                               std::string(48 * kKiB, 'v'));
+        co_return co_await owner.commit(std::move(change), root);
+      }));
+      simulator_.run_for(10s);
+    }
+  }
+
   Status truncate_file(InodeId inode) {
     return run_operation([=](FileSystem& fs) { return fs.set_attributes(inode, {.size = 0}); }).status();
   }
@@ -393,22 +408,25 @@ TEST_F(FullFileSystemTest, TruncationUnderASnapshotSucceedsIfItsVersionsFitIntoF
 }
 
 // Such a truncation adds more metadata than it removes.
-TEST_F(FullFileSystemTest, TruncationOfAFewBytesFailsAtTheLastLevel) {
+TEST_F(FullFileSystemTest, TruncationOfAFewBytesSucceedsAtTheLastLevel) {
   const InodeId file = node_.create_file("file");
   node_.write(file, 0, std::string(100'000, 'f'));
   fill_file_system();
-  for (uint64_t index = 0; !get_context().metadata_admission.is_exhausted(); ++index) {
-    ASSERT_OK(node_.run([&](FileSystem&) -> Task<Status> {
-      InodeOwner& owner = node_.get_instance().get_owner();
-      CO_ASSIGN_OR_RETURN(LockedInode root, co_await owner.take_over_live(kRootInode));
-      InodeChange change{.kind = ChangeKind::kCommitted};
-      change.transaction.put(*root.object, make_key(KeyPrefix::kExtendedAttribute, index),
-                             std::string(48 * kKiB, 'v'));
-      co_return co_await owner.commit(std::move(change), root);
-    }));
-    simulator_.run_for(10s);
-  }
-  EXPECT_ERROR(ENOSPC, node_.truncate_file(file, 99'990));
+  add_metadata_until([&] { return get_context().metadata_admission.is_exhausted(); });
+  for (uint64_t size = 99'990; size > 99'000; size -= 10) EXPECT_OK(node_.truncate_file(file, size));
+  EXPECT_OK(node_.truncate_file(file, 200'000));
+  EXPECT_OK(node_.truncate_file(file, 0));
+}
+
+// An expected failure: no space is kept for the growth of every header.
+TEST_F(FullFileSystemTest, TruncationOfAFewBytesSucceedsInAnOverfullArea) {
+  const InodeId file = node_.create_file("file");
+  node_.write(file, 0, std::string(100'000, 'f'));
+  fill_file_system();
+  Status status;
+  uint64_t size = 100'000;
+  add_metadata_until([&] { return !(status = node_.truncate_file(file, --size)).ok(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(status, ENOSPC)), "has_error");
   EXPECT_OK(node_.truncate_file(file, 0));
 }
 
