@@ -29,6 +29,12 @@ uint64_t get_max_data_block_count(const proto::Inode& record) {
   return record.has_touched_block_count() ? record.touched_block_count() : record.allocated_bytes();
 }
 
+proto::Inode add_truncation_offset(proto::Inode record) {
+  if (record.is_truncating() && !record.is_deleted() && !record.has_truncation_offset())
+    record.set_truncation_offset(record.size());
+  return record;
+}
+
 }  // namespace
 
 std::string serialize_inode(proto::Inode record) {
@@ -59,7 +65,7 @@ Result<proto::Inode> parse_inode(std::string_view header) {
   ASSIGN_OR_RETURN(auto record, parse_stored<proto::Inode>(header));
   const auto& fields = record.packed_fields();
   // Disk format 1 packs no field.
-  if (fields.empty()) return record;
+  if (fields.empty()) return add_truncation_offset(std::move(record));
   if (fields.size() != kPackedFieldCount)
     return make_error(EIO, "a stored inode has " + std::to_string(fields.size()) + " packed fields");
   record.set_mode(fields[kMode]);
@@ -73,7 +79,11 @@ Result<proto::Inode> parse_inode(std::string_view header) {
   record.set_change_time(static_cast<WallTime>(fields[kChangeTime] ^ fields[kModificationTime]));
   record.set_content_epoch(fields[kContentEpoch]);
   record.clear_packed_fields();
-  return record;
+  return add_truncation_offset(std::move(record));
+}
+
+uint64_t get_truncation_offset(const proto::Inode& record) {
+  return record.is_truncating() && !record.is_deleted() ? record.truncation_offset() : kInfinity;
 }
 
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value) {

@@ -54,6 +54,8 @@ Result<Message> parse_stored(std::string_view bytes) {
 // The header of an inode's object. parse_inode fails with EIO if it is malformed.
 std::string serialize_inode(proto::Inode record);
 Result<proto::Inode> parse_inode(std::string_view header);
+// Returns the offset from which the stored mappings and preallocations await their removal, or kInfinity.
+uint64_t get_truncation_offset(const proto::Inode& record);
 
 // Fails with EIO unless `value` is a non-empty extent or inline range that ends at the offset in `key`.
 Result<proto::FileMapping> parse_block_map_entry(std::string_view key, std::string_view value);

@@ -101,9 +101,19 @@ void add_ended_preallocations(const std::vector<Mapping>& mappings, std::vector<
   }
 }
 
-// Removes a bounded number of the preallocations from `offset`. Returns true if some may remain.
-Task<Result<bool>> remove_preallocations(LockedInode& inode, InodeChange& change, uint64_t offset) {
-  if (inode.record.preallocated_bytes() == 0) co_return false;
+// Returns true if one of `mappings` would be stored among the entries of an unfinished truncation.
+bool exceeds_truncation_offset(const LockedInode& inode, const std::vector<Mapping>& mappings) {
+  const uint64_t offset = get_truncation_offset(inode.record);
+  return offset != kInfinity && GYREFS_GUARD(truncation_before_store) &&
+         std::ranges::any_of(mappings, [&](const Mapping& mapping) {
+           return mapping.kind != Mapping::Kind::kHole && mapping.range.end > offset;
+         });
+}
+
+// Removes a bounded number of the preallocations from `offset`. Returns the offset from which some may
+// remain, or kInfinity.
+Task<Result<uint64_t>> remove_preallocations(LockedInode& inode, InodeChange& change, uint64_t offset) {
+  if (inode.record.preallocated_bytes() == 0) co_return kInfinity;
   const size_t step_count = get_removal_step_count(inode);
   CO_ASSIGN_OR_RETURN(
       const auto preallocations,
@@ -111,7 +121,7 @@ Task<Result<bool>> remove_preallocations(LockedInode& inode, InodeChange& change
   const bool is_last_step = preallocations.size() < step_count;
   const Range step{offset, is_last_step ? kInfinity : preallocations.back().range.end};
   CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, {{.range = step}}));
-  co_return !is_last_step;
+  co_return step.end;
 }
 
 }  // namespace
@@ -156,6 +166,7 @@ Task<Result<OverlappingEntries>> read_overlapping_entries(const LockedInode& ino
 Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count,
                                                   KeyPrefix prefix) {
   std::vector<Mapping> mappings;
+  if (GYREFS_GUARD(truncated_mappings)) range.end = std::min(range.end, get_truncation_offset(inode.record));
   // Most ranges overlap no mapping, or one.
   for (size_t step_count = 1; !range.is_empty() && mappings.size() < max_count; step_count *= 4) {
     step_count = std::min(step_count, max_count - mappings.size());
@@ -186,6 +197,8 @@ Task<> prefetch_block_map(const LockedInode& inode, uint64_t offset,
 
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
                                  std::vector<Mapping> preallocations, size_t max_count) {
+  if (exceeds_truncation_offset(inode, mappings) || exceeds_truncation_offset(inode, preallocations))
+    co_return make_error(E2BIG);
   if (inode.record.preallocated_bytes() > 0 || !preallocations.empty()) {
     add_ended_preallocations(mappings, preallocations);
     CO_RETURN_IF_ERROR(co_await overwrite_preallocations(inode, change, preallocations, max_count));
@@ -257,6 +270,10 @@ Task<Status> relocate_mappings(LockedInode& inode, InodeChange& change,
 Task<Result<bool>> remove_overwritten_entries(LockedInode& inode, InodeChange& change,
                                               const std::vector<Mapping>& mappings,
                                               std::vector<Mapping> preallocations) {
+  if (exceeds_truncation_offset(inode, mappings) || exceeds_truncation_offset(inode, preallocations)) {
+    CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
+    co_return false;
+  }
   const size_t step_count = get_removal_step_count(inode);
   add_ended_preallocations(mappings, preallocations);
   CO_ASSIGN_OR_RETURN(const auto old_preallocations,
@@ -288,14 +305,20 @@ void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vecto
   for (const proto::PendingFrees& entry : entries) add_pending_entry(inode, change, entry);
 }
 
-Task<Status> continue_truncation(LockedInode& inode, InodeChange& change) {
+Task<Status> continue_truncation(LockedInode& inode, InodeChange& change, uint64_t offset) {
   const size_t step_count = get_removal_step_count(inode);
-  const Range removed{inode.record.size(), kInfinity};
+  const Range removed{std::min(offset, get_truncation_offset(inode.record)), kInfinity};
+  // This makes the remaining entries readable.
+  inode.record.clear_is_truncating();
+  inode.record.clear_truncation_offset();
   CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, removed, step_count));
-  CO_ASSIGN_OR_RETURN(const bool has_preallocations,
-                      co_await remove_preallocations(inode, change, removed.begin));
-  inode.record.set_is_truncating(overlapping.size() == step_count || has_preallocations);
-  if (inode.record.is_truncating()) change.cleanup_inodes.insert(inode.get_id());
+  CO_ASSIGN_OR_RETURN(uint64_t next_offset, co_await remove_preallocations(inode, change, removed.begin));
+  if (overlapping.size() == step_count) next_offset = std::min(next_offset, overlapping.back().range.end);
+  if (next_offset != kInfinity) {
+    inode.record.set_is_truncating(true);
+    inode.record.set_truncation_offset(next_offset);
+    change.cleanup_inodes.insert(inode.get_id());
+  }
   MappingSet old_mappings;
   for (Mapping& old : overlapping) old_mappings.overwrite(std::move(old));
   replace_mappings(inode, change, std::move(old_mappings), {{.range = removed}});
@@ -305,9 +328,9 @@ Task<Status> continue_truncation(LockedInode& inode, InodeChange& change) {
 Task<Result<uint64_t>> remove_uncovered_mappings(LockedInode& inode, InodeChange& change, uint64_t offset) {
   const size_t step_count = get_removal_step_count(inode);
   CO_ASSIGN_OR_RETURN(auto mappings, co_await read_block_map(inode, {offset, kInfinity}, step_count));
-  CO_ASSIGN_OR_RETURN(const bool has_preallocations, co_await remove_preallocations(inode, change, 0));
+  CO_ASSIGN_OR_RETURN(const uint64_t preallocation_offset, co_await remove_preallocations(inode, change, 0));
   if (!mappings.empty()) offset = mappings.back().range.end;
-  inode.record.set_is_truncating(mappings.size() == step_count || has_preallocations);
+  inode.record.set_is_truncating(mappings.size() == step_count || preallocation_offset != kInfinity);
   MappingSet uncovered;
   for (Mapping& mapping : mappings) {
     if (!inode.snapshots.covers_live_entry(mapping.birth)) uncovered.overwrite(std::move(mapping));

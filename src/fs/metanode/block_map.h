@@ -30,7 +30,7 @@ Task<Result<OverlappingEntries>> read_overlapping_entries(const LockedInode& ino
                                                           size_t max_count, KeyPrefix prefix);
 
 // Returns the first `max_count` stored mappings that overlap `range`, whole. With kPreallocation, returns
-// those.
+// those. Omits the entries of an unfinished truncation.
 Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count,
                                                   KeyPrefix prefix = KeyPrefix::kMapping);
 
@@ -41,7 +41,8 @@ Task<> prefetch_block_map(const LockedInode& inode, uint64_t offset,
 
 // Stores `preallocations` and then `mappings`, which end the preallocation of their ranges, in order.
 // What they replace becomes a version or a pending free in the same change. Fails with E2BIG if that
-// would replace more than `max_count` stored entries of one kind. `change` and `inode` are then unusable.
+// would replace more than `max_count` stored entries of one kind, or store one beyond get_truncation_offset.
+// `change` and `inode` are then unusable.
 Task<Status> overwrite_block_map(LockedInode& inode, InodeChange& change, std::vector<Mapping> mappings,
                                  std::vector<Mapping> preallocations = {}, size_t max_count = SIZE_MAX);
 // Gives the stored bytes in the ranges of the disjoint `mappings` those new locations. The bytes keep their
@@ -58,9 +59,9 @@ void add_pending_entry(LockedInode& inode, InodeChange& change, const proto::Pen
 // Records the extents of `mappings` as pending frees.
 void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings);
 
-// Removes a bounded number of the mappings and preallocations beyond the size, and sets is_truncating if some
-// remain.
-Task<Status> continue_truncation(LockedInode& inode, InodeChange& change);
+// Removes a bounded number of the mappings and preallocations that are beyond `offset` or belong to an
+// unfinished truncation. Sets is_truncating if some remain.
+Task<Status> continue_truncation(LockedInode& inode, InodeChange& change, uint64_t offset = kInfinity);
 // For a deleted inode. Removes a bounded number of its preallocations, and of its mappings from `offset` that
 // no snapshot contains. Returns the offset for the next step, and sets is_truncating unless that is
 // kInfinity.

@@ -21,6 +21,8 @@ constexpr size_t kFreeStepMappingCount = 4096;
 // The extents of a deleted file are collected over twice as many steps each time, up to this count. Those of
 // interleaved writers then merge into whole regions.
 constexpr uint64_t kMaxStepsPerFree = 128;
+// The steps of a truncation between two frees add fewer entries than one free erases.
+constexpr uint64_t kTruncationStepsPerFree = 8;
 
 }  // namespace
 
@@ -172,6 +174,7 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
   std::vector<storage::ObjectEntry> entries;
   bool is_block_map_freed = false;
   bool needs_purge = true;
+  uint64_t truncation_step_count = 0;
   while (true) {
     if (!entries.empty()) CO_RETURN_IF_ERROR(co_await erase_entries(id, entries));
     entries.clear();
@@ -181,6 +184,11 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
     if (std::exchange(needs_purge, false) && inode.record.has_versions()) {
       inode = {};
       CO_RETURN_IF_ERROR(co_await purge_versions(context_, owner_, id));
+      continue;
+    }
+    const bool is_truncating = get_truncation_offset(inode.record) != kInfinity;
+    if (is_truncating && ++truncation_step_count % kTruncationStepsPerFree != 0) {
+      CO_RETURN_IF_ERROR(co_await owner_.run_truncation_step(inode));
       continue;
     }
     if (exists) {
@@ -200,7 +208,7 @@ Task<Result<proto::DrainFreesReply>> Cleaner::drain_frees(InodeId id) {
     // An extent is freed only once the removal of its reference is durable.
     if (GYREFS_GUARD(free_before_durable)) co_await InodeOwner::unlock_durably(inode);
     GYREFS_CHECK_INVARIANT(I4, inode.is_locked_state_durable());
-    if (entries.empty() && !needs_block_map_free) co_return reply;
+    if (entries.empty() && !needs_block_map_free && !is_truncating) co_return reply;
 
     inode = {};
     if (needs_block_map_free) {

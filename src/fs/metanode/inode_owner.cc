@@ -189,8 +189,7 @@ Task<Status> InodeOwner::lock_object(LockedInode& inode) {
   co_return Status();
 }
 
-// Locks the inode, after salvaging it, creating it if it is the root of a new file system, and finishing its
-// truncation. The block map of a deleted inode is left to the cleaner.
+// Locks the inode, after salvaging it, and creating it if it is the root of a new file system.
 Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
   while (true) {
     const bool is_header_valid = (co_await lock_object(inode)).ok();
@@ -201,8 +200,6 @@ Task<Status> InodeOwner::lock_consistent(LockedInode& inode) {
     } else if (inode.get_id() == kRootInode && !inode.object->exists()) {
       inode.record = make_root_record(context_.runtime.get_wall_time());
       change.update(inode);
-    } else if (inode.record.is_truncating() && !inode.record.is_deleted()) {
-      CO_RETURN_IF_ERROR(co_await run_truncation_step(inode));
     } else {
       if (inode.record.is_salvaged() && !is_retained(inode.record)) start_damage_report(inode.get_id());
       co_return Status();

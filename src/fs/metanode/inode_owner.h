@@ -116,6 +116,8 @@ class InodeOwner {
   Task<Result<LockedInode>> lock(InodeId id);
   // Like lock, but fails with ESTALE if the inode is deleted.
   Task<Result<LockedInode>> lock_live(InodeId id);
+  // Like lock_live, once no entry of a truncation remains within `length` bytes after the size.
+  Task<Result<LockedInode>> lock_for_append(InodeId id, uint64_t length);
   // Revokes the cached attributes of `ids` everywhere, becomes their metanode, and locks them. They may be
   // deleted. With `new_id`, also locks that unused id, which has no object yet. Fails with
   // kNotMetanode if has_ceded_role(`served_id`).
@@ -143,6 +145,11 @@ class InodeOwner {
   // replace. If space is short and `inode` has pending frees, frees some, unlocks `inode`, and returns true.
   // The caller then locks it again, and repeats this call.
   Task<Result<bool>> free_earlier_steps(LockedInode& inode);
+  // Removes some entries of the unfinished truncation of `inode`, or waits briefly for space. Unlocks
+  // `inode`.
+  Task<Status> run_truncation_step(LockedInode& inode);
+  // Runs those steps for a bounded time, while this node is the metanode. The cleaner runs the rest.
+  Task<> advance_truncation(InodeId id);
 
   // Damage. Each lock first salvages an inode whose object has lost blocks (docs/internals/damage.md).
 
@@ -181,8 +188,6 @@ class InodeOwner {
   Task<Status> lock_object(LockedInode& inode);
   Task<Status> lock_consistent(LockedInode& inode);
   Status admit_growth(InodeChange& change) const;
-  // May unlock `inode`.
-  Task<Status> run_truncation_step(LockedInode& inode);
   Task<> add_salvage(LockedInode& inode, InodeChange& change);
   void start_damage_report(InodeId id);
 

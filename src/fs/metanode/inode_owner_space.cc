@@ -69,21 +69,52 @@ Task<Result<bool>> InodeOwner::free_earlier_steps(LockedInode& inode) {
 
 Task<Status> InodeOwner::run_truncation_step(LockedInode& inode) {
   constexpr Duration kSpacePollInterval = 500ms;
+  CO_ASSIGN_OR_RETURN(const bool has_freed, co_await free_earlier_steps(inode));
+  if (has_freed) co_return Status();
   InodeChange change{.kind = ChangeKind::kRemoval};
-  const Result<bool> has_freed = co_await free_earlier_steps(inode);
-  if (has_freed.value_or(false)) co_return Status();
-  if (!has_freed.ok() || !(co_await continue_truncation(inode, change)).ok()) {
-    change.kind = ChangeKind::kCommitted;
-    co_await add_salvage(inode, change);
-  }
+  CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
   const Status status = co_await apply(std::move(change));
-  if (!has_error(status, ENOSPC)) co_return status;
+  inode.lock.reset();
+  context_.count_event("truncation_step_count");
+  if (!has_error(status, ENOSPC)) {
+    co_await context_.runtime.yield();
+    co_return status;
+  }
   // Other calls have taken the space for the versions since the truncation was admitted. The deletion of a
   // file or of the snapshot ends the wait.
-  inode.lock.reset();
   context_.count_event("truncation_space_wait_count");
+  inode = {};
   co_await context_.runtime.sleep_for(kSpacePollInterval);
   co_return Status();
+}
+
+// Most truncations end within this time, so the next call sees their final usage.
+Task<> InodeOwner::advance_truncation(InodeId id) {
+  const TimePoint deadline = context_.runtime.get_time() + 1s;
+  while (true) {
+    Result<LockedInode> inode = co_await lock(id);
+    if (!inode.ok() || get_truncation_offset(inode->record) == kInfinity) co_return;
+    // An fsync fails while lost_bytes counts a removed range.
+    if (context_.runtime.get_time() >= deadline && inode->record.lost_bytes() == 0) co_return;
+    if (!(co_await run_truncation_step(*inode)).ok()) co_return;
+    *inode = {};
+    co_await wait_for_log_space();
+  }
+}
+
+Task<Result<LockedInode>> InodeOwner::lock_for_append(InodeId id, uint64_t length) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(LockedInode inode, co_await lock_live(id));
+    if (inode.record.size() + length <= get_truncation_offset(inode.record)) co_return inode;
+    const Status status = co_await run_truncation_step(inode);
+    inode = {};
+    if (has_error(status, EIO)) {
+      CO_RETURN_IF_ERROR(co_await salvage_inode(id));
+    } else if (!status.ok()) {
+      co_return status;
+    }
+    co_await wait_for_log_space();
+  }
 }
 
 }  // namespace gyrefs::fs

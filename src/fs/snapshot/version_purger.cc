@@ -35,7 +35,7 @@ class PurgePass {
                         co_await inode.object->scan(headers_begin_, headers_end_, SIZE_MAX));
     // A salvage may have lost header versions.
     bool is_needed = inode.record.snapshot_loss_epoch() != 0 || entries.empty();
-    is_needed |= inode.record.is_truncating();
+    is_needed |= inode.record.is_truncating() && inode.record.is_deleted();
     for (const storage::ObjectEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const Version header, parse_version(entry.key, entry.value));
       is_needed |= !coverage_.covers_version(header.birth, header.death);

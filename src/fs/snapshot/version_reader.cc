@@ -119,6 +119,8 @@ Task<Status> read_snapshot_map(const LockedInode& inode, const proto::ReadSnapsh
   reply.set_generation(inode.record.generation());
   reply.set_end(request.get_map().end());
   Range range = Range{request.get_map().begin(), request.get_map().end()}.intersect({0, size});
+  if (GYREFS_GUARD(truncated_snapshot_mappings))
+    range.end = std::min(range.end, get_truncation_offset(inode.record));
   if (range.is_empty()) co_return Status();
   SnapshotCursor cursor(inode, request.snapshot(), make_key(KeyPrefix::kMapping, range.begin + 1),
                         make_key(KeyPrefix::kMapping, size + 1));

@@ -256,6 +256,22 @@ TEST_F(FullFileSystemTest, TruncationFreesItsEarlierSteps) {
   expect_bounded_growth(2);
 }
 
+TEST_F(FullFileSystemTest, SlowTruncationReturnsBeforeItsLastStep) {
+  const InodeId file = create_fragmented_file();
+  fill_file_system();
+  for (SimulatedDisk* disk : cluster_.disks) disk->get_options().maximum_latency = 100ms;
+  TestNode observer(simulator_.add_process("observer"));
+  EXPECT_OK(truncate_file(file));
+  EXPECT_EQ(observer.read_file(file), "");
+  const uint64_t step_count = simulator_.get_counter_total("truncation_step_count");
+  for (SimulatedDisk* disk : cluster_.disks) disk->get_options() = {};
+  expect_space_for_creation();
+  EXPECT_GT(simulator_.get_counter_total("truncation_step_count"), 2 * step_count);
+  observer.shut_down();
+  // On slow disks, the copies of a checkpoint and those of an eviction can exist together.
+  expect_bounded_growth(4);
+}
+
 TEST_F(FullFileSystemTest, HolePunchFreesItsEarlierSteps) {
   const InodeId file = create_fragmented_file();
   fill_file_system();
