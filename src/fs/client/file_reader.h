@@ -68,6 +68,7 @@ class FileReader {
   Task<Result<std::vector<Mapping>>> get_mappings(InodeReference inode, Range range, ReadAheadState& state);
   Task<Result<uint64_t>> load_mappings(InodeReference inode, Range gap, ReadAheadState& state);
   Task<Result<BufferList>> read_mappings(std::vector<Mapping> mappings);
+  Task<Result<BufferList>> read_mappings_in_steps(std::vector<Mapping> mappings);
   void start_read_ahead(const InodeReference& inode, Range range, const std::vector<Mapping>& mappings,
                         const std::shared_ptr<ReadAheadState>& state);
   Task<> prefetch_next_write(InodeReference inode, MappingSearch search,

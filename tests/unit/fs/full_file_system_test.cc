@@ -272,6 +272,17 @@ TEST_F(FullFileSystemTest, SlowTruncationReturnsBeforeItsLastStep) {
   expect_bounded_growth(4);
 }
 
+TEST_F(FullFileSystemTest, ReadOfManyExtentsProceedsInSteps) {
+  const InodeId file = create_fragmented_file();
+  std::string expected;
+  for (uint64_t index = 0; index < kExtentCount; ++index)
+    expected.append(index * kStride - expected.size(), '\0').append(kExtentSize, 'e');
+  TestNode reader(simulator_.add_process("reader"));
+  EXPECT_TRUE(reader.try_to_read(file, {0, kGiB}).value() == expected);
+  // The extents and the holes between them, in steps of 8,192.
+  EXPECT_EQ(simulator_.get_counter_total("read_step_count"), 20);
+}
+
 TEST_F(FullFileSystemTest, HolePunchFreesItsEarlierSteps) {
   const InodeId file = create_fragmented_file();
   fill_file_system();
