@@ -20,7 +20,7 @@ class ExhaustionScenario {
     for (size_t index = 0; index < nodes_.size(); ++index)
       processes_.push_back(&simulator_.add_process(fmt::format("node-{}", index)));
     for (uint64_t count = 1 + simulator_.get_random_below(4); trees_.size() < count;)
-      trees_.emplace_back(simulator_, std::to_string(trees_.size()), snapshot_count_);
+      trees_.emplace_back(simulator_, std::to_string(trees_.size()), snapshot_count_, options.has_delays);
     if (options.has_delays) simulator_.enable_random_delays();
   }
 

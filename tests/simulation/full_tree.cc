@@ -116,7 +116,8 @@ Task<Status> FullTree::fill(fs::FileSystem& fs) {
 Task<Status> FullTree::add_snapshot(fs::FileSystem& fs) {
   const Status status = co_await create_snapshot(fs, kRootInode, std::to_string(++snapshot_count_));
   // Delayed nodes can make each attempt time out.
-  co_return check_result(has_error(status, EBUSY) ? Status() : status, "the creation of a snapshot");
+  co_return check_result(has_delays_ && has_error(status, EBUSY) ? Status() : status,
+                         "the creation of a snapshot");
 }
 
 Task<Status> FullTree::delete_snapshots(fs::FileSystem& fs) {

@@ -10,8 +10,11 @@ namespace gyrefs {
 class FullTree {
  public:
   // `snapshot_count` is shared by all trees, and counts the creations of snapshots that have begun.
-  FullTree(Simulator& simulator, std::string name, uint64_t& snapshot_count)
-      : simulator_(simulator), name_(std::move(name)), snapshot_count_(snapshot_count) {}
+  FullTree(Simulator& simulator, std::string name, uint64_t& snapshot_count, bool has_delays)
+      : simulator_(simulator),
+        name_(std::move(name)),
+        snapshot_count_(snapshot_count),
+        has_delays_(has_delays) {}
 
   // Creates inodes with ACLs or symlink targets, or files with small extents, of about `metadata_bytes`.
   Task<Status> populate(fs::FileSystem& fs, uint64_t metadata_bytes);
@@ -71,6 +74,7 @@ class FullTree {
   Runtime* runtime_ = nullptr;
   std::string name_;
   uint64_t& snapshot_count_;
+  bool has_delays_;
   InodeId directory_ = 0;
   std::vector<File> files_;
   std::vector<File> fragmented_files_;
