@@ -10,8 +10,42 @@ namespace {
 
 constexpr uint64_t kMaxInlineEntrySize = 4 * kKiB;
 constexpr int kMaxFreesPerEntry = 256;
+// Upper bound of the erasure and the version of one mapping, without its inline data.
+constexpr uint64_t kLoggedVersionSize = 128;
 
 std::string make_mapping_key(uint64_t end) { return make_key(KeyPrefix::kMapping, end); }
+
+bool may_store_versions(const LockedInode& inode) {
+  return !inode.snapshots.ids.empty() && !inode.record.is_deleted();
+}
+
+// Like read_block_map, and subtracts the entries from `remaining_count`. With `counts_inline_data`, each
+// kLoggedVersionSize bytes of inline data count as a further entry, because a version is logged with them.
+Task<Result<std::vector<Mapping>>> read_entries(const LockedInode& inode, Range range, KeyPrefix prefix,
+                                                bool counts_inline_data, size_t& remaining_count) {
+  std::vector<Mapping> mappings;
+  if (GYREFS_GUARD(truncated_mappings)) range.end = std::min(range.end, get_truncation_offset(inode.record));
+  // Most ranges overlap no mapping, or one.
+  for (size_t step_count = 1; !range.is_empty() && remaining_count > 0; step_count *= 4) {
+    step_count = std::min(step_count, remaining_count);
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await inode.object->scan(make_key(prefix, range.begin + 1),
+                                                                        make_end_key(prefix), step_count));
+    for (const storage::ObjectEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
+      if (message.offset() >= range.end) co_return mappings;
+      if (!mappings.empty() && message.offset() < range.begin) {
+        co_return make_error(EIO, fmt::format("overlapping stored mappings at offset {}", message.offset()));
+      }
+      mappings.push_back(Mapping::parse(message));
+      range.begin = mappings.back().range.end;
+      const size_t count = 1 + (counts_inline_data ? message.data().size() / kLoggedVersionSize : 0);
+      remaining_count -= std::min(count, remaining_count);
+      if (remaining_count == 0) co_return mappings;
+    }
+    if (entries.size() < step_count) break;
+  }
+  co_return mappings;
+}
 
 // Stores `mappings`, which are ascending and disjoint, and overlap no stored mapping.
 void store_mappings(LockedInode& inode, InodeChange& change, const std::vector<Mapping>& mappings) {
@@ -130,10 +164,8 @@ size_t get_removal_step_count(const LockedInode& inode) {
   // The erasure and the pending free of one mapping.
   constexpr uint64_t kLoggedRemovalSize = 40;
   constexpr uint64_t kMinStepCount = 4;
-  // A version is logged with its inline data.
-  if (!inode.snapshots.ids.empty() && !inode.record.is_deleted())
-    return std::clamp<uint64_t>(inode.max_step_bytes / kMaxInlineEntrySize, kMinStepCount, 128);
-  return std::clamp<uint64_t>(inode.max_step_bytes / kLoggedRemovalSize, kMinStepCount, 2048);
+  const uint64_t logged_size = may_store_versions(inode) ? kLoggedVersionSize : kLoggedRemovalSize;
+  return std::clamp<uint64_t>(inode.max_step_bytes / logged_size, kMinStepCount, 2048);
 }
 
 size_t get_free_step_count(const LockedInode& inode) {
@@ -152,8 +184,8 @@ Task<Result<OverlappingEntries>> read_overlapping_entries(const LockedInode& ino
                                                           size_t max_count, KeyPrefix prefix) {
   OverlappingEntries result;
   for (Range range : ranges) {
-    CO_ASSIGN_OR_RETURN(auto entries, co_await read_block_map(inode, range, max_count, prefix));
-    max_count -= entries.size();
+    CO_ASSIGN_OR_RETURN(auto entries,
+                        co_await read_entries(inode, range, prefix, may_store_versions(inode), max_count));
     result.is_complete = max_count > 0;
     if (!result.is_complete) range.end = std::min(range.end, entries.back().range.end);
     result.holes.push_back({.range = range});
@@ -165,25 +197,7 @@ Task<Result<OverlappingEntries>> read_overlapping_entries(const LockedInode& ino
 
 Task<Result<std::vector<Mapping>>> read_block_map(const LockedInode& inode, Range range, size_t max_count,
                                                   KeyPrefix prefix) {
-  std::vector<Mapping> mappings;
-  if (GYREFS_GUARD(truncated_mappings)) range.end = std::min(range.end, get_truncation_offset(inode.record));
-  // Most ranges overlap no mapping, or one.
-  for (size_t step_count = 1; !range.is_empty() && mappings.size() < max_count; step_count *= 4) {
-    step_count = std::min(step_count, max_count - mappings.size());
-    CO_ASSIGN_OR_RETURN(const auto entries, co_await inode.object->scan(make_key(prefix, range.begin + 1),
-                                                                        make_end_key(prefix), step_count));
-    for (const storage::ObjectEntry& entry : entries) {
-      CO_ASSIGN_OR_RETURN(const auto message, parse_block_map_entry(entry.key, entry.value));
-      if (message.offset() >= range.end) co_return mappings;
-      if (!mappings.empty() && message.offset() < range.begin) {
-        co_return make_error(EIO, fmt::format("overlapping stored mappings at offset {}", message.offset()));
-      }
-      mappings.push_back(Mapping::parse(message));
-      range.begin = mappings.back().range.end;
-    }
-    if (entries.size() < step_count) break;
-  }
-  co_return mappings;
+  co_return co_await read_entries(inode, range, prefix, false, max_count);
 }
 
 Task<> prefetch_block_map(const LockedInode& inode, uint64_t offset,
@@ -306,14 +320,15 @@ void add_pending_frees(LockedInode& inode, InodeChange& change, const std::vecto
 }
 
 Task<Status> continue_truncation(LockedInode& inode, InodeChange& change, uint64_t offset) {
-  const size_t step_count = get_removal_step_count(inode);
+  size_t remaining_count = get_removal_step_count(inode);
   const Range removed{std::min(offset, get_truncation_offset(inode.record)), kInfinity};
   // This makes the remaining entries readable.
   inode.record.clear_is_truncating();
   inode.record.clear_truncation_offset();
-  CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_block_map(inode, removed, step_count));
+  CO_ASSIGN_OR_RETURN(auto overlapping, co_await read_entries(inode, removed, KeyPrefix::kMapping,
+                                                              may_store_versions(inode), remaining_count));
   CO_ASSIGN_OR_RETURN(uint64_t next_offset, co_await remove_preallocations(inode, change, removed.begin));
-  if (overlapping.size() == step_count) next_offset = std::min(next_offset, overlapping.back().range.end);
+  if (remaining_count == 0) next_offset = std::min(next_offset, overlapping.back().range.end);
   if (next_offset != kInfinity) {
     inode.record.set_is_truncating(true);
     inode.record.set_truncation_offset(next_offset);

@@ -353,6 +353,18 @@ TEST_F(FullFileSystemTest, CallWhoseVersionsDoNotFitIsRefusedBeforeItsCommit) {
   expect_bounded_growth(2);
 }
 
+TEST_F(FullFileSystemTest, StepOfAHolePunchUnderASnapshotHasManyExtents) {
+  const InodeId file = create_fragmented_file();
+  take_snapshot();
+  fill_file_system();
+  const FileHandle handle = node_.get_handle(file);
+  EXPECT_OK(
+      run_operation([=](FileSystem& fs) { return fs.allocate(handle, {0, 3000 * kStride}, true, true); }));
+  expect_bounded_growth(2);
+  EXPECT_GE(simulator_.get_counter_total("stored_version_count"), 3000);
+  EXPECT_LE(simulator_.get_counter_total("overwrite_step_count"), 20);
+}
+
 TEST_F(FullFileSystemTest, EachDirtyWriteReservesTheVersionOfItsHeader) {
   const std::vector<InodeId> files = create_files_with_large_headers(1200, 4000);
   take_snapshot();
