@@ -114,8 +114,10 @@ Task<block::MetadataReservation> ObjectState::apply_deferred_operations() {
   };
   PinnedPages pins;
   block::MetadataReservation reservation;
+  const uint64_t step_size = partitions_.get_step_size();
+  uint64_t max_dirty_bytes = step_size;
   for (size_t index = 0; index < operations.size(); ++index) {
-    const bool is_step_complete = tree_.get_dirty_bytes() > partitions_.get_step_size();
+    const bool is_step_complete = tree_.get_dirty_bytes() > max_dirty_bytes;
     if (is_step_complete) {
       context_.environment.count_event("probe_checkpoint_step");
       co_await write_snapshot(GYREFS_GUARD(step_change_counter) ? stored_change_counter_ : change_counter_,
@@ -136,6 +138,9 @@ Task<block::MetadataReservation> ObjectState::apply_deferred_operations() {
       has_deferred_loss_ = true;
     }
     tree_.apply(remainder.first(1), pins);
+    // One path can exceed the size of a step. The further operations on its pages then share its copy.
+    if ((index == 0 || is_step_complete) && GYREFS_GUARD(step_beyond_first_path))
+      max_dirty_bytes = std::max(step_size, tree_.get_dirty_bytes() + step_size / 4);
   }
   deferred_operations_ = {};
   co_return reservation;

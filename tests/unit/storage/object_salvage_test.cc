@@ -99,6 +99,24 @@ TEST_F(ObjectSalvageTest, LostKeysAreStoredUntilTheyAreCleared) {
   EXPECT_THAT(inspect_stored_object().lost_keys, testing::IsEmpty());
 }
 
+TEST_F(ObjectSalvageTest, StepsOfAReplayShareThePathsThatExceedTheirSize) {
+  constexpr uint64_t kChangeCount = 2000;
+  config.page_size = 4 * kKiB;
+  for (const char* value : {"old", "new"}) {
+    Object& object = open_in_new_store();
+    Transaction transaction;
+    for (uint64_t number = 0; number < kChangeCount; ++number)
+      transaction.put(object, encode_key_number(number), value);
+    ASSERT_OK(simulator.run(objects_->apply(std::move(transaction))));
+    simulator.run(objects_->wait_until_durable());
+    if (value == std::string("new")) store.set_congestion(2 * kKiB, 0);
+    ASSERT_OK(crash_and_replay());
+  }
+  EXPECT_GT(simulator.get_counter_total("probe_checkpoint_step"), 0);
+  EXPECT_LT(simulator.get_counter_total("probe_checkpoint_step"), kChangeCount / 10);
+  EXPECT_EQ(std::ranges::count(inspect_stored_object().entries, "new", &ObjectEntry::value), kChangeCount);
+}
+
 TEST_F(ObjectSalvageTest, ReplayKeepsAChangeOfALostPage) {
   put_entry(open_in_new_store(), 100, "new");
   lose_random_pages(1);
