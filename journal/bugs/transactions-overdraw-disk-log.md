@@ -34,7 +34,7 @@ a scan had ended with ENOSPC, and EBUSY for the creation of a snapshot.
 A live range of the region table can be up to 4 bytes larger than the mapping whose free has split it off, and its transactions are always admitted.
 By computation, the purge of a million such extents could exceed the levels on disks of 64 MiB. An attempt to show it did not finish writing its 1.5 million one-byte overwrites in 8 minutes.
 
-Seed 1259 of `--fill-and-delete --delays` reports a call of over 60 s, also without `overdraft_limit`, and no area exceeds 45 units in it. The cause is unknown. The scenario counts a whole scan as one call.
+Seed 1259 of `--fill-and-delete --delays` reports a call of over 60 s, also without `overdraft_limit`, and no area exceeds 45 units in it. Its [cause](checkpoint-step-for-each-operation.md) is fixed.
 
 With one of three disks down from the start, `df` stayed below 90% free for 60 s after all files were deleted, in 3 of 8 runs of a variant of `test_full_metadata_area_can_be_emptied`.
 That is no bug, and the guess that the leader's estimate of the page quota caused it was wrong. After `long_disk_outage`, `df` counts only what the two other disks can store in 1 + 1 stripes.

@@ -1,0 +1,41 @@
+# A truncation of many extents blocked its file, and a read of them took 1.9 KB for each
+
+**Found by** an independent storage test, model-labelled. A truncation under a snapshot took 4 s for a million extents, and every call on the file waited for it, so it would reach the timeout near 14 million.
+One read of 150 MB in 1.5 million extents took 2.8 GB of memory.
+
+## Cause
+
+The header only said that entries beyond the size remain. The size could therefore not rise before they were gone, and every lock of the inode ran all remaining steps.
+`FileReader::read_mappings` started the reads of all extents at once, and the cached mappings were trimmed only at the start of a read.
+
+## Options for the truncation
+
+| Option | Result |
+|---|---|
+| Keep the format, and let only queries skip the steps | Rejected by reading. A `stat` commits the reported size, so it would have to run steps under its lock. A write after `O_TRUNC` would still wait for all of them. |
+| Store the offset from which the entries are removed | Chosen. The size is then free, and `read_block_map` hides the rest in one place. |
+| Switch to a new key range, and free the old one later | Not built. No write would wait, but it serves only a truncation to 0, and snapshots, fsck and the salvage would need two block maps. |
+
+## Fix
+
+See [large truncations](../../docs/internals/metadata-space.md#large-truncations). A read of more than 8,192 mappings proceeds in steps, and copies each into one buffer.
+
+**Cost:** the header has one more field while a truncation is unfinished. After the first second, `df` and quotas show the space later than the call returns, as for a deletion.
+
+| With 2 million extents on 3 disks, on a loaded machine | Time | Slowest `stat` of the file from another node |
+|---|---|---|
+| Read of 300 MiB, with a peak of 653 MiB in the daemon | 5.2 s | 0 s |
+| `fallocate` of all holes | 15.3 s | 0.1 s |
+| Hole punch of one half | 3.9 s | 0.1 s |
+| Truncation of the other half, and then a write with `fsync` | 1.0 s and 0.0 s | 1.0 s |
+
+## Tests
+
+`UnfinishedTruncationTest` fails without each of the guards `truncated_mappings`, `truncated_snapshot_mappings` and `truncation_before_store`.
+`FullFileSystemTest.SlowTruncationReturnsBeforeItsLastStep` and `ReadOfManyExtentsProceedsInSteps` assert counters that the earlier code does not raise.
+
+## Open
+
+- `fallocate` and a hole punch still take a time proportional to the entries of their range, and the deadline of a call does not move with its progress. By the rates above, they time out near 7 and 14 million extents.
+- A write far beyond the offset of an unfinished truncation waits for the steps up to there.
+- A read keeps about 200 bytes for each extent of its range, because its mappings are one atomic snapshot.
