@@ -1,5 +1,7 @@
 #include "block/server/metadata_index.h"
 
+#include "base/guard.h"
+#include "block/log_snapshot_block.h"
 namespace gyrefs::block {
 namespace {
 
@@ -182,7 +184,9 @@ void MetadataIndex::count_entry(Bucket& bucket, const EntryKey& key, const Entry
   const uint64_t size = sign * (MetadataRecord::kHeaderSize + entry.location.size);
   if (StoreKey::is_object_bucket(bucket.id.bucket)) resident_bytes_ += size;
   const auto space = KeySpace(key.space);
-  if (space == KeySpace::kWriteLog || space == KeySpace::kMetadataLog) log_bytes_ += size;
+  const bool is_log_record = space == KeySpace::kMetadataLog &&
+                             (key.index < kFirstLogSnapshotBlock || !GYREFS_GUARD(permanent_log_snapshot));
+  if (space == KeySpace::kWriteLog || is_log_record) log_bytes_ += size;
   if (space != KeySpace::kReservation || key.owner >= reserved_bytes_.size() || entry.version.counter == 0)
     return;
   const uint64_t reserved_bytes = sign * entry.version.counter;

@@ -13,6 +13,8 @@ constexpr char kUsagePrefix = 'U';
 constexpr size_t kAccountKeySize = 2 + sizeof(uint64_t);
 // The length of CatalogContents::recent_request_ids.
 constexpr size_t kMaxRecentRequestCount = 256;
+// Upper bound of the bytes that the usage of one account takes in the log and in a page.
+constexpr uint64_t kLoggedAccountSize = 64;
 
 std::string make_account_key(char prefix, Account account) {
   return std::string{prefix, static_cast<char>(account.kind)} + encode_key_number(account.id);
@@ -62,6 +64,8 @@ CatalogContents CatalogContents::parse(const std::string& header,
   proto::CatalogHeader message;
   if (message.ParseFromString(header)) {
     contents.retired_members.insert(message.retired_members().begin(), message.retired_members().end());
+    contents.retiring_member = message.retiring_member();
+    contents.retired_account_count = message.retired_account_count();
     contents.recent_request_ids.assign(message.recent_request_ids().begin(),
                                        message.recent_request_ids().end());
   } else {
@@ -104,6 +108,22 @@ Task<> Catalog::report_damage() {
 
 Task<> Catalog::retire_members(std::map<Incarnation, std::optional<UsageTable>> totals) {
   const Mutex::Permit permit = co_await mutex_.acquire();
+  const size_t step_count =
+      GYREFS_GUARD(retirement_steps) ? context_.blocks.get_step_size() / kLoggedAccountSize : SIZE_MAX;
+  // The header describes only one unfinished retirement.
+  if (const auto unfinished = totals.extract(contents_.retiring_member))
+    co_await retire_in_steps(unfinished.key(), unfinished.mapped().value_or(UsageTable()), step_count);
+  size_t account_count = 0;
+  for (auto entry = totals.begin(); entry != totals.end();) {
+    const size_t count = entry->second ? entry->second->get_entries().size() : 0;
+    if (account_count + count <= step_count) {
+      account_count += count;
+      ++entry;
+      continue;
+    }
+    co_await retire_in_steps(entry->first, entry->second.value(), step_count);
+    entry = totals.erase(entry);
+  }
   CatalogContents contents = contents_;
   std::erase_if(contents.retired_members,
                 [&](Incarnation member) { return !context_.membership.get_view().members.contains(member); });
@@ -120,6 +140,27 @@ Task<> Catalog::retire_members(std::map<Incarnation, std::optional<UsageTable>> 
   } else {
     contents_ = std::move(contents);
   }
+  retirement_finished_.notify_all();
+}
+
+// The totals of a recovered member are final, so a successor continues after the stored count. A step waits
+// in an overfull area, where it would otherwise take the space for removals (I11).
+Task<> Catalog::retire_in_steps(Incarnation member, const UsageTable& totals, size_t step_count) {
+  const auto& entries = totals.get_entries();
+  const bool is_continued = contents_.retiring_member == member && GYREFS_GUARD(retirement_progress);
+  uint64_t count = is_continued ? std::min<uint64_t>(contents_.retired_account_count, entries.size()) : 0;
+  auto entry = std::next(entries.begin(), static_cast<ptrdiff_t>(count));
+  do {
+    CatalogContents contents = contents_;
+    for (const uint64_t end = count + step_count; count < end && entry != entries.end(); ++count, ++entry)
+      contents.base_usage.add(entry->first, entry->second);
+    const bool is_last_step = entry == entries.end();
+    contents.retiring_member = is_last_step ? kNoIncarnation : member;
+    contents.retired_account_count = is_last_step ? 0 : count;
+    if (is_last_step) contents.retired_members.insert(member);
+    co_await commit(std::move(contents), /*rewrites_all=*/false, /*may_overdraw=*/false);
+    context_.count_event("retirement_step_count");
+  } while (entry != entries.end());
   retirement_finished_.notify_all();
 }
 
@@ -153,10 +194,12 @@ Task<> Catalog::rewrite() {
   co_await commit(contents_, /*rewrites_all=*/true);
 }
 
-Task<> Catalog::commit(CatalogContents contents, bool rewrites_all) {
+Task<> Catalog::commit(CatalogContents contents, bool rewrites_all, bool may_overdraw) {
   proto::CatalogHeader header;
   if (GYREFS_GUARD(usage_retirement_mark))
     header.mutable_retired_members()->Add(contents.retired_members.begin(), contents.retired_members.end());
+  header.set_retiring_member(contents.retiring_member);
+  header.set_retired_account_count(contents.retired_account_count);
   header.mutable_recent_request_ids()->Add(contents.recent_request_ids.begin(),
                                            contents.recent_request_ids.end());
   const std::map<std::string, std::string> entries = serialize_entries(contents);
@@ -167,7 +210,7 @@ Task<> Catalog::commit(CatalogContents contents, bool rewrites_all) {
   for (;; rewrites_all = true) {
     storage::Transaction transaction;
     // The recovery of a member waits for this transaction.
-    transaction.allow_overdraft();
+    if (may_overdraw) transaction.allow_overdraft();
     transaction.set_header(*object_, header.SerializeAsString());
     for (const std::string& key : contents.malformed_keys) transaction.erase(*object_, key);
     for (const auto& [key, value] : old_entries) {

@@ -23,7 +23,9 @@ struct CatalogContents {
   // Those of them whose logs may still exist.
   std::set<Incarnation> retired_members;
   LimitTable limits;
-  // As in proto::CatalogHeader.
+  // These three are as in proto::CatalogHeader.
+  Incarnation retiring_member = kNoIncarnation;
+  uint64_t retired_account_count = 0;
   std::vector<uint64_t> recent_request_ids;
   // The empty key stands for the header.
   std::vector<std::string> malformed_keys;
@@ -46,7 +48,7 @@ class Catalog {
 
   // These return once the object has the change, because a manager's log is never the only copy of one.
 
-  // Atomically adds the totals of members that are not retired yet, and marks them as retired.
+  // Adds the totals of members that are not retired yet, exactly once, and marks them as retired.
   Task<> retire_members(std::map<Incarnation, std::optional<UsageTable>> totals);
   // Replaces the limits of the accounts of `changes`. Those without any limit are erased.
   Task<> store_limits(LimitTable changes, uint64_t request_id = 0);
@@ -56,7 +58,9 @@ class Catalog {
  private:
   // Stores the difference between `contents_` and `contents`, and then replaces the former. The caller holds
   // `mutex_`.
-  Task<> commit(CatalogContents contents, bool rewrites_all = false);
+  Task<> commit(CatalogContents contents, bool rewrites_all = false, bool may_overdraw = true);
+  // For totals that exceed one transaction. The caller holds `mutex_`.
+  Task<> retire_in_steps(Incarnation member, const UsageTable& totals, size_t step_count);
   Task<Result<std::vector<storage::ObjectEntry>>> read_entries();
   Task<> report_damage();
 

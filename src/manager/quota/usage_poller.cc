@@ -13,6 +13,9 @@ Task<PollResult> UsagePoller::poll_members(proto::PollCreditRequest request) {
   if (!GYREFS_GUARD(quota_poll_order)) totals = co_await run_round(usage_request);
   for (const auto& [member, credit] : co_await run_round(request)) result.held_credit.add(credit);
   if (GYREFS_GUARD(quota_poll_order)) totals = co_await run_round(usage_request);
+  // The base would include a part of the totals of a member that has ended since its answer.
+  while (!catalog_.is_retired(catalog_.get_contents().retiring_member))
+    co_await catalog_.wait_for_retirement(catalog_.get_contents().retiring_member);
   result.usage = catalog_.get_contents().base_usage;
   for (const auto& [member, member_totals] : totals) {
     if (!catalog_.is_retired(member)) result.usage.add(member_totals);

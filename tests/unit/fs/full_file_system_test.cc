@@ -124,6 +124,22 @@ class FullFileSystemTest : public testing::Test {
     full_used_bytes_ = get_context().blocks.get_page_space().used_bytes;
   }
 
+  // Changes the totals of `node` like the creation or deletion of one file for each of 50,000 users.
+  static void add_usage_totals(TestNode& node, int64_t inode_count) {
+    constexpr uint64_t kStepCount = 1000;
+    for (uint64_t first_id = 1'000'000'000; first_id < 1'000'050'000; first_id += kStepCount) {
+      ASSERT_OK(node.run([&](FileSystem&) -> Task<Status> {
+        storage::Transaction transaction;
+        for (uint64_t id = first_id; id < first_id + kStepCount; ++id)
+          transaction.get_usage_changes().add({AccountKind::kUser, id}, {.inode_count = inode_count});
+        storage::ObjectStore& objects = node.get_instance().get_objects();
+        CO_RETURN_IF_ERROR(co_await objects.apply(std::move(transaction)));
+        co_await objects.wait_until_durable();
+        co_return Status();
+      }));
+    }
+  }
+
   // Exceeds the levels of all calls.
   void add_metadata_until(const std::function<bool()>& predicate) {
     for (uint64_t index = 0; !predicate(); ++index) {
@@ -467,6 +483,24 @@ TEST_F(FullFileSystemTest, TruncationOfAFewBytesSucceedsInAnOverfullArea) {
   add_metadata_until([&] { return !(status = node_.truncate_file(file, --size)).ok(); });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(status, ENOSPC)), "has_error");
   EXPECT_OK(node_.truncate_file(file, 0));
+}
+
+TEST_F(FullFileSystemTest, TotalsOfManyAccountsLeadToEnospcAndAreRetiredOnce) {
+  add_usage_totals(node_, 1);
+  fill_file_system();
+  node_.get_process().crash();
+  for (int count = 0; count < 3000 && simulator_.get_counter_total("retirement_step_count") < 2; ++count)
+    simulator_.run_for(10ms);
+  cluster_.managers[0]->crash();
+  cluster_.managers[0]->restart();
+  simulator_.run_for(30s);
+  ASSERT_EQ(simulator_.get_counter_total("probe_metadata_area_full"), 0);
+  TestNode node(simulator_.add_process("new-node"));
+  ASSERT_OK(node.run([](FileSystem& fs) { return fs.unlink(kRootInode, "filler"); }));
+  simulator_.run_for(60s);
+  add_usage_totals(node, -1);
+  node.shut_down();
+  EXPECT_THAT(run_checker(simulator_, false).problems, testing::IsEmpty());
 }
 
 TEST_F(FullFileSystemTest, LargerHeadersEndWithEnospc) {
