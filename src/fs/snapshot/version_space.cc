@@ -15,16 +15,40 @@ uint64_t get_reserved_part(uint64_t byte_count, uint64_t available_bytes, uint64
   return byte_count - page_bytes + page_bytes / divisor;
 }
 
-}  // namespace
+bool may_need_versions(const NodeContext& context) {
+  return std::ranges::any_of(context.membership.get_view().snapshots.entries,
+                             &cluster::Snapshot::is_preserved) &&
+         GYREFS_GUARD(version_reservation);
+}
 
-Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext& context,
-                                                              InodeReference inode, Range range) {
-  if (std::ranges::none_of(context.membership.get_view().snapshots.entries,
-                           &cluster::Snapshot::is_preserved) ||
-      !GYREFS_GUARD(version_reservation))
-    co_return block::MetadataReservation();
+Task<Result<proto::GetAllocationReply>> fetch_version_sizes(const NodeContext& context, CachedInode& inode,
+                                                            Range range) {
+  proto::GetAllocationRequest request;
+  request.set_begin(range.begin);
+  request.set_end(range.end);
+  request.set_estimates_versions(true);
+  return call_metanode<proto::GetAllocationReply>(context, inode, std::move(request));
+}
+
+// The last reports to an idle node can have any age, and no block server knows of preallocations.
+Task<block::PageSpace> fetch_page_space(const NodeContext& context, InodeId id) {
+  // Each reply has the usage of its disk. No block has this index.
+  co_await context.blocks.read({block::KeySpace::kObject, id, kInfinity - 1});
+  const space::SpaceUsage usage = co_await context.extents.get_usage();
+  // A sector of a page costs one row of data sectors.
+  const uint64_t max_row_width =
+      std::max<int64_t>(1, std::ssize(context.membership.get_view().disks) - context.config.fault_tolerance);
+  block::PageSpace space = context.blocks.get_page_space();
+  space.free_bytes = std::min(space.free_bytes, usage.free_bytes / max_row_width);
+  co_return space;
+}
+
+// Does not count on the last reports of the block servers if `fetches_space`.
+Task<Result<block::MetadataReservation>> reserve_estimate(const NodeContext& context, InodeReference inode,
+                                                          Range range, bool fetches_space) {
+  block::PageSpace space = context.blocks.get_page_space();
+  if (fetches_space) space = co_await fetch_page_space(context, inode->id);
   // Half of the free sectors are left to concurrent calls.
-  const block::PageSpace space = context.blocks.get_page_space();
   const uint64_t available_bytes = space.free_bytes / 2;
   // A version is less than twice as large as the entry that it replaces.
   if (available_bytes >= space.used_bytes) co_return block::MetadataReservation();
@@ -34,12 +58,8 @@ Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext&
   const uint64_t first_offset = range.begin;
   uint64_t mapping_bytes = 0;
   uint64_t header_bytes = 0;
-  proto::GetAllocationRequest request;
-  request.set_end(range.end);
-  request.set_estimates_versions(true);
   do {
-    request.set_begin(range.begin);
-    const auto reply = co_await call_metanode<proto::GetAllocationReply>(context, *inode, request);
+    const auto reply = co_await fetch_version_sizes(context, *inode, range);
     CO_RETURN_IF_ERROR(co_await context.check_deadline());
     // The change itself reports an error of the inode.
     if (!reply.ok()) break;
@@ -52,10 +72,29 @@ Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext&
   if (byte_count == 0) co_return block::MetadataReservation();
   const std::map<InodeId, uint64_t> growth{{inode->id, byte_count}};
   auto reservation = co_await context.metadata_admission.reserve_for_objects(growth);
+  if (reservation.ok()) co_return reservation;
   // A disk reports no free sectors while its log is nearly full, which may have ended during the wait.
-  if (!reservation.ok() && context.blocks.get_page_space().free_bytes > 2 * space.free_bytes)
-    co_return co_await reserve_for_versions(context, inode, {first_offset, range.end});
-  co_return reservation;
+  block::PageSpace new_space = context.blocks.get_page_space();
+  if (fetches_space) new_space = co_await fetch_page_space(context, inode->id);
+  if (new_space.free_bytes <= 2 * space.free_bytes) co_return reservation;
+  co_return co_await reserve_estimate(context, inode, {first_offset, range.end}, fetches_space);
+}
+
+}  // namespace
+
+Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext& context,
+                                                              InodeReference inode, Range range) {
+  if (!may_need_versions(context)) co_return block::MetadataReservation();
+  co_return co_await reserve_estimate(context, std::move(inode), range, false);
+}
+
+Task<Result<block::MetadataReservation>> reserve_for_removal(const NodeContext& context, InodeReference inode,
+                                                             Range range) {
+  if (!may_need_versions(context)) co_return block::MetadataReservation();
+  const auto reply = co_await fetch_version_sizes(context, *inode, range);
+  const bool has_many_entries = reply.ok() && reply->end() < range.end;
+  co_return co_await reserve_estimate(context, std::move(inode), range,
+                                      has_many_entries && GYREFS_GUARD(current_page_space));
 }
 
 }  // namespace gyrefs::fs

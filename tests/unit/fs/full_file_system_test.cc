@@ -381,6 +381,26 @@ TEST_F(FullFileSystemTest, StepOfAHolePunchUnderASnapshotHasManyExtents) {
   EXPECT_LE(simulator_.get_counter_total("overwrite_step_count"), 20);
 }
 
+TEST_F(FullFileSystemTest, IdleNodeRefusesATruncationWhoseVersionsDoNotFit) {
+  const std::array files{node_.create_file("file"), node_.create_file("other")};
+  ASSERT_OK(node_.run([&](FileSystem&) { return interleave_files(files, 40); }));
+  take_snapshot();
+  TestNode idle_node(simulator_.add_process("idle-node"));
+  fill_file_system();
+  EXPECT_ERROR(ENOSPC, idle_node.truncate_file(files[0], 0));
+}
+
+TEST_F(FullFileSystemTest, HolePunchDoesNotCountOnPreallocatedSectors) {
+  const std::array files{node_.create_file("file"), node_.create_file("other")};
+  ASSERT_OK(node_.run([&](FileSystem&) { return interleave_files(files, 100); }));
+  take_snapshot();
+  const FileHandle filler = node_.get_handle(node_.create_file("filler"));
+  for (Range range{0, 64 * kKiB};
+       node_.run([&](FileSystem& fs) { return fs.allocate(filler, range, false, false); }).ok();)
+    range = {range.end, range.end + 64 * kKiB};
+  EXPECT_ERROR(ENOSPC, punch_file(files[0]));
+}
+
 TEST_F(FullFileSystemTest, EachDirtyWriteReservesTheVersionOfItsHeader) {
   const std::vector<InodeId> files = create_files_with_large_headers(1200, 4000);
   take_snapshot();
