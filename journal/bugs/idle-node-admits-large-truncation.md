@@ -1,19 +1,17 @@
-# An idle node admits a truncation whose versions do not fit (open)
+# A removal under a snapshot counted on sectors that were not free
 
-Found by an independent operator test, model-labelled. A node had a file of 1,100,000 extents open, which a snapshot contained. It was idle while another node filled the file system.
+**Found by** an independent operator test, model-labelled, in two ways. Each call was admitted, and gave EIO after 55 s, where ENOSPC was due.
 
-Its `ftruncate` was committed, and gave EIO after 55 s. `stat` of the file and reads of it in the snapshot then gave EIO too, until a large file was deleted.
-On the node that had filled the file system, the call gave ENOSPC after 3 s, and the file was intact.
+| Call | Cause |
+|---|---|
+| `ftruncate` of a million extents, on a node that was idle while another filled the file system | The estimate used the last replies of the block servers to that node, of any age. |
+| A hole punch of 900,000 extents, after `fallocate` had taken all space | A block server reports its unallocated sectors. Preallocations exist only in the leader's ledger, which then refuses them. |
 
-## Cause
+## Fix
 
-This is from reading the code. `reserve_for_versions` reserves nothing if `get_page_space` shows enough free sectors. That uses the last reply of each block server, of any age,
-and a truncation sends them no request before the estimate. Its later steps then wait for space, and each lock of the inode waits for those steps.
+`reserve_for_removal` first asks the metanode. If the range has over 1,024 entries, it asks the replicas of the inode, and limits the free sectors by the free space of `df`.
+Doing that for every call was rejected: each `O_TRUNC` under a snapshot would ask the leader. Writes are unchanged, because their reservation has just reached the disks, and their range is short.
 
-## Suggested fix
+**Cost:** with a snapshot, each truncation and hole punch makes one more request to the metanode.
 
-No fix was tried. While there is a snapshot, refresh outdated usages before the estimate.
-
-## Test
-
-`test_idle_node_refuses_a_truncation_whose_versions_do_not_fit` is an expected failure.
+**Tests:** `FullFileSystemTest.IdleNodeRefusesATruncationWhoseVersionsDoNotFit` and `HolePunchDoesNotCountOnPreallocatedSectors` fail without the guard `current_page_space`.

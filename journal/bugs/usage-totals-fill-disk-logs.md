@@ -1,19 +1,23 @@
-# The usage totals of many owners deadlock a full cluster (open)
+# The usage totals of many owners deadlocked a full file system
 
-Found by an independent operator test, model-labelled. One node created 56,000 files, each with its own user and group id, on disks of 64 MiB. There was no limit and no snapshot.
-
-Once the data area was full, `symlink` on that node gave EIO after 55 s in place of ENOSPC, and no area was reported as nearly full. After a crash of all processes the disk logs
-refused all writes, the recoveries did not end, and `rm` gave EIO on both nodes. With one owner, the same steps gave ENOSPC, and `rm` succeeded.
+**Found by** an independent operator test, model-labelled. One node created 56,000 files with distinct users and groups on disks of 64 MiB, and filled the file system.
+`symlink` gave EIO after 55 s in place of ENOSPC. After a crash of all processes, the disk logs refused all writes, and `rm` gave EIO.
 
 ## Cause
 
-This is from reading the code. `ObjectStore::run_checkpoints` writes all of `usage_totals_` into the ring's snapshot. It has no reservation, and counts as log bytes, so calls wait for a trim that frees nothing.
-The retirement of the member then adds all accounts in one transaction of `Catalog::commit`, which may overdraw.
+Each trim writes the member's totals, here 1.5 MB, into the snapshot of its metadata log. The block server counted them as bytes that a trim frees, so calls waited for ever.
+The retirement then stored all 112,000 accounts in one transaction, which could overdraw.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Move large totals to the catalog in bounded steps, and count a new account as growth of the call that adds it.
+The snapshot of a metadata log counts as permanent bytes. Totals of more than one unit are retired in steps, which wait in an overfull area. The catalog's header has the number of accounts that are added,
+so that a new leader continues there.
 
-## Test
+**Cost:** two fields of `CatalogHeader`. Each step compares the whole catalog in memory.
 
-`test_node_with_many_owners_gets_enospc_on_a_full_file_system` is an expected failure. It does not include the crash.
+**Test:** `FullFileSystemTest.TotalsOfManyAccountsLeadToEnospcAndAreRetiredOnce` fails without each of the guards `permanent_log_snapshot`, `retirement_steps` and `retirement_progress`.
+
+## Open
+
+The totals of a running node still have no bound, cannot move to pages, and are stored twice during a trim. By computation, 150,000 accounts on one mount exceed the levels of a disk of 64 MiB even if it is empty,
+and 3 million those of a disk of 1 GiB. Refusing new accounts would not help, because deletions add them too. A running member would have to hand its totals to the catalog, exactly once. That was not attempted.

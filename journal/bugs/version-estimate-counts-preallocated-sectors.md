@@ -1,4 +1,4 @@
-# The estimate of versions counts preallocated sectors as free (open)
+# The estimate of versions counted preallocated sectors as free
 
 Found by an independent operator test, model-labelled. `fallocate` had taken all free space, and the disk logs were just below their nearly full level.
 
@@ -7,13 +7,9 @@ With written data in place of the preallocation, the call gave ENOSPC after 3 s.
 
 ## Cause
 
-This is from reading the code. `free_page_bytes` counts the sectors that are free on the disk. Preallocations are only in the leader's ledger, which then grants no page quota.
-So `reserve_for_versions` reserves nothing, without the race of the [earlier entry](block-map-versions-fill-metadata.md#open).
+`free_page_bytes` counts the sectors that are free on the disk. Preallocations are only in the leader's ledger, which then grants no page quota.
+So `reserve_for_versions` reserves nothing, without the race of the [earlier entry](block-map-versions-fill-metadata.md#sectors-that-are-not-reserved).
 
-## Suggested fix
+## Fix
 
-No fix was tried. Limit `free_page_bytes` to what the ledger would grant.
-
-## Test
-
-`test_hole_punch_whose_versions_do_not_fit_beside_a_preallocation_is_refused` is an expected failure.
+A large punch or truncation [limits the free sectors by `df`](idle-node-admits-large-truncation.md#fix). That entry also has the test.
