@@ -14,4 +14,5 @@ Doing that for every call was rejected: each `O_TRUNC` under a snapshot would as
 
 **Cost:** with a snapshot, each truncation and hole punch makes one more request to the metanode.
 
-**Tests:** `FullFileSystemTest.IdleNodeRefusesATruncationWhoseVersionsDoNotFit` and `HolePunchDoesNotCountOnPreallocatedSectors` fail without the guard `current_page_space`.
+**Tests:** `FullFileSystemTest.HolePunchDoesNotCountOnPreallocatedSectors` fails without the guard `current_page_space`. `IdleNodeRefusesATruncationWhoseVersionsDoNotFit` passes without it too,
+so only the finder's script has shown that case. They replace two expected failures with a million writes each.

@@ -29,6 +29,13 @@ See [large truncations](../../docs/internals/metadata-space.md#large-truncations
 | Hole punch of one half | 3.9 s | 0.1 s |
 | Truncation of the other half, and then a write with `fsync` | 1.0 s and 0.0 s | 1.0 s |
 
+The check with 10 million extents had 20 disks of 96 MiB, whose data and metadata areas were full. No call failed falsely, and fsck was clean.
+
+| Snapshot | Calls | Space returned after | Slowest call of another node |
+|---|---|---|---|
+| No | `truncate` in 1.0 s, then `unlink` | At most 68 s | 0.3 s |
+| Yes | `truncate` gave ENOSPC in 5.1 s, because its versions did not fit. `unlink` took 0.0 s, and `snapshot delete` 0.5 s. | In the background | 0.1 s |
+
 ## Tests
 
 `UnfinishedTruncationTest` fails without each of the guards `truncated_mappings`, `truncated_snapshot_mappings` and `truncation_before_store`.

@@ -19,5 +19,8 @@ so that a new leader continues there.
 
 ## Open
 
+With the fix, the finder's script restarts and deletes, but its last `symlink` before the restart still gave EIO in place of ENOSPC, one unit below the nearly full level. The cause is not established.
+Each transaction in a congested area rewrites all totals, which may keep the call from its reservation. `test_node_with_many_owners_gets_enospc_on_a_full_file_system` is the expected failure.
+
 The totals of a running node still have no bound, cannot move to pages, and are stored twice during a trim. By computation, 150,000 accounts on one mount exceed the levels of a disk of 64 MiB even if it is empty,
 and 3 million those of a disk of 1 GiB. Refusing new accounts would not help, because deletions add them too. A running member would have to hand its totals to the catalog, exactly once. That was not attempted.
