@@ -199,7 +199,7 @@ Task<Status> Preallocator::reserve_and_replace(InodeReference inode, Range range
   CO_ASSIGN_OR_RETURN(
       const auto hole_reservation,
       co_await admission_.reserve_for_write(block::MetadataUse::kDeallocation, inode->id, kMaxStepSize));
-  CO_ASSIGN_OR_RETURN(const auto version_space, co_await reserve_for_versions(context_, inode, range));
+  CO_ASSIGN_OR_RETURN(const auto version_space, co_await reserve_for_removal(context_, inode, range));
   const auto reserve_space = [&](uint64_t byte_count, bool allows_overdraft) -> Task<Status> {
     if (byte_count == 0) co_return Status();
     CO_ASSIGN_OR_RETURN(const auto extent,
