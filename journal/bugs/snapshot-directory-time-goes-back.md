@@ -1,4 +1,4 @@
-# The times of `.snapshots` miss a deletion, or go back (open)
+# The times of `.snapshots` miss a deletion, or go back
 
 Found in release 0.5.0 by an independent field test, model-labelled.
 
@@ -6,12 +6,12 @@ The deletion of an older snapshot left `st_mtime` and `st_ctime` of `.snapshots`
 
 ## Cause
 
-This is from reading the code. `SnapshotBrowser::make_directory_record` takes all times from the creation of the newest snapshot.
+`SnapshotBrowser::make_directory_record` takes all times from the creation of the newest snapshot.
 
-## Suggested fix
+## Fix
 
-No fix was tried. Store the time of the last change in `cluster::SnapshotList`, beside its epoch.
+A deletion stores its time in the remaining snapshots of that directory, and `.snapshots` shows the latest of those times and of the creations. One time for the whole list would have changed the directories of other projects too.
 
 ## Test
 
-`test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory` is an expected failure.
+`test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory`

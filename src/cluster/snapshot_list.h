@@ -32,6 +32,8 @@ struct Snapshot {
   WallTime creation_time = 0;
   // As in CreateSnapshotRequest.
   uint64_t request_id = 0;
+  // When a command has last deleted another snapshot of `directory`, or 0.
+  WallTime sibling_deletion_time = 0;
 
   bool is_preserved() const { return state != SnapshotState::kDeleting; }
   bool is_ready() const { return state == SnapshotState::kReady; }
@@ -55,6 +57,15 @@ struct SnapshotList {
   bool has_snapshot_of(InodeId directory) const {
     return std::ranges::any_of(
         entries, [&](const Snapshot& entry) { return entry.directory == directory && entry.is_preserved(); });
+  }
+  // Returns the time of the last creation or deletion that the ready snapshots of `directory` have seen.
+  WallTime get_change_time(InodeId directory) const {
+    WallTime time = 0;
+    for (const Snapshot& entry : entries) {
+      if (entry.directory == directory && entry.is_ready())
+        time = std::max({time, entry.creation_time, entry.sibling_deletion_time});
+    }
+    return time;
   }
   // Returns true if the creation with `request_id` has taken effect, even if its snapshot is deleted.
   bool has_applied_creation(uint64_t request_id) const {

@@ -48,6 +48,7 @@ proto::ClusterSnapshots encode_snapshots(const SnapshotList& snapshots) {
     entry.set_state(static_cast<uint32_t>(snapshot.state));
     entry.set_creation_time(snapshot.creation_time);
     entry.set_request_id(snapshot.request_id);
+    entry.set_sibling_deletion_time(snapshot.sibling_deletion_time);
   }
   return message;
 }
@@ -61,7 +62,7 @@ Result<SnapshotList> decode_snapshots(const proto::ClusterSnapshots& message) {
       return make_error(EINVAL, fmt::format("snapshot state {} is out of range", entry.state()));
     snapshots.entries.push_back({entry.id(), entry.name(), entry.directory(),
                                  static_cast<SnapshotState>(entry.state()), entry.creation_time(),
-                                 entry.request_id()});
+                                 entry.request_id(), entry.sibling_deletion_time()});
   }
   return snapshots;
 }

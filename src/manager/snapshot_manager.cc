@@ -64,11 +64,15 @@ Task<Result<proto::SnapshotCommandReply>> SnapshotManager::handle_creation(
 
 Task<Result<proto::SnapshotCommandReply>> SnapshotManager::handle_deletion(
     const proto::DeleteSnapshotRequest& request, rpc::CallContext& call) {
-  const auto delete_snapshot = [id = request.id()](const cluster::ClusterView& view,
-                                                   cluster::SnapshotList& snapshots) {
+  const auto delete_snapshot = [id = request.id(), now = context_.runtime.get_wall_time()](
+                                   const cluster::ClusterView& view, cluster::SnapshotList& snapshots) {
     const auto snapshot = std::ranges::find(snapshots.entries, id, &Snapshot::id);
     if (snapshot == snapshots.entries.end() || !snapshot->is_preserved()) return;
+    const WallTime time = std::max(now, snapshots.get_change_time(snapshot->directory) + 1);
     mark_as_deleting(*snapshot, view.epoch, snapshots);
+    for (Snapshot& entry : snapshots.entries) {
+      if (entry.directory == snapshot->directory && entry.is_preserved()) entry.sibling_deletion_time = time;
+    }
     std::vector<uint64_t>& request_ids = snapshots.deleted_request_ids;
     if (GYREFS_GUARD(deleted_snapshot_request)) request_ids.push_back(snapshot->request_id);
     if (request_ids.size() > kMaxDeletedRequestCount) request_ids.erase(request_ids.begin());

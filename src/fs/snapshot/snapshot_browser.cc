@@ -108,7 +108,8 @@ Result<proto::Inode> SnapshotBrowser::make_directory_record(InodeId directory) c
   record.set_parent(directory);
   record.set_entry_counter(snapshots.back().id);
   record.set_access_time(snapshots.back().creation_time);
-  record_modification(record, {.wall_time = snapshots.back().creation_time});
+  record_modification(record,
+                      {.wall_time = context_.membership.get_view().snapshots.get_change_time(directory)});
   return record;
 }
 

@@ -277,3 +277,13 @@ def test_waiting_command_does_not_block_its_directory(make_cluster, action):
             assert os.listdir(project) == []
         assert command.poll() is None
     assert command.wait() == 0
+
+
+def test_deletion_of_a_snapshot_advances_the_times_of_the_snapshot_directory(make_cluster):
+    mount = make_cluster(nodes=1, block_servers=3, managers=1).mounts[0]
+    for name in "older", "newer":
+        run_gyrefs("snapshot", "create", mount, name)
+    before = (mount / ".snapshots").stat()
+    run_gyrefs("snapshot", "delete", mount, "newer")
+    after = (mount / ".snapshots").stat()
+    assert after.st_mtime_ns > before.st_mtime_ns and after.st_ctime_ns > before.st_ctime_ns
