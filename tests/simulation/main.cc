@@ -23,6 +23,8 @@ struct Child {
 struct Totals {
   uint64_t passed_count = 0;
   uint64_t failed_count = 0;
+  // Without a violation, but the search of a history has reached its limit.
+  uint64_t incomplete_count = 0;
   // The sum of each counter, and the number of seeds in which it is positive.
   std::map<std::string, std::pair<uint64_t, uint64_t>> counters;
 };
@@ -53,16 +55,18 @@ void collect_child(std::map<pid_t, Child>& children, Totals& totals, bool prints
   int status = 0;
   const Child child = children.extract(wait(&status)).mapped();
   std::vector<std::string> violations{fmt::format("the process ended with wait status {}", status)};
+  bool is_complete = true;
   if (status == 0 && std::fseek(child.output, 0, SEEK_SET) == 0) {
     const auto result = nlohmann::json::parse(child.output);
     violations = result["violations"];
+    is_complete = result["counters"].value("incomplete_check_count", 0) == 0;
     for (const auto& [name, value] : result["counters"].items()) {
       totals.counters[name].first += value.get<uint64_t>();
       totals.counters[name].second += value > 0 ? 1 : 0;
     }
   }
   std::fclose(child.output);
-  ++(violations.empty() ? totals.passed_count : totals.failed_count);
+  ++(!violations.empty() ? totals.failed_count : is_complete ? totals.passed_count : totals.incomplete_count);
   for (size_t index = 0; prints_violations && index < std::min<size_t>(violations.size(), 3); ++index) {
     fmt::print("seed {}: {}\n", child.seed, violations[index]);
   }
@@ -131,7 +135,8 @@ int run_seeds(int argument_count, char** arguments) {
   for (const auto& [name, counts] : totals.counters) {
     if (prints_counters) fmt::print("{:<48} {:>14} in {:>7} seeds\n", name, counts.first, counts.second);
   }
-  fmt::print("seeds without a violation: {}, with one: {}\n", totals.passed_count, totals.failed_count);
+  fmt::print("seeds without a violation: {}, with one: {}, not fully checked: {}\n", totals.passed_count,
+             totals.failed_count, totals.incomplete_count);
   return (totals.failed_count > 0) == expects_failure ? 0 : 1;
 }
 
