@@ -1,4 +1,4 @@
-"""Injects read errors, latency and power losses into the disk file of a block server, through faulty_disk.c."""
+"""Injects read errors, latency and power losses into a disk file, through programs/faulty_disk.c."""
 
 import contextlib
 import ctypes
