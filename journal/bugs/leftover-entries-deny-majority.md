@@ -1,12 +1,15 @@
-# Leftover `added` entries denied the majority of a migration
+# Leftover `added` entries deny the majority of a migration (open)
 
 A review, model-labelled, found it by reading, and a unit test confirmed it.
 
 Once an initial block server is removed, the settings check also counts the added ones. The entry of one that has since been removed may stay in the file, and never answers.
-With three such entries beside three disks, no process got a majority without a leader. A migration or a change of `lease_duration` then waited for ever.
+With three such entries beside three disks, no process gets a majority without a leader. A migration or a change of `lease_duration` then waits for ever.
 
-A block server has not opened its disk table at that point, so it cannot tell which entries are obsolete. After a pass that has asked every voter, the added ones that did not answer are now omitted, and more than `f` groups must agree.
+## A fix that was undone
 
-Cost: while its added servers are stopped, such a cluster can migrate with `f + 1` groups. A cluster without a removed initial server always ignored them.
+A block server has not opened its disk table at that point, so it cannot tell which entries are obsolete. The attempt omitted the added servers that had not answered after one pass, and required more than `f` groups.
 
-Test: `SettingsTest.EntriesOfAbsentAddedServersDenyNoMajority`, which fails without the guard `silent_added_voter`.
+An independent test of it, model-labelled, started only two of six groups with the new program. They migrated their disks within a second, so the cluster could no longer return to the old one (2 of 2 runs). The manual promises more than half
+of the groups. That is worse than the wait, which ends when the operator deletes the entries.
+
+[The patch](../patches/omit-silent-added-voters.patch), on `937b35d7`, has the attempt and its test, `SettingsTest.EntriesOfAbsentAddedServersDenyNoMajority`.

@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include "base/config_keys.h"
-#include "base/guard.h"
 #include "runtime/backoff.h"
 
 namespace gyrefs::cluster {
@@ -186,21 +185,8 @@ Task<> SettingsCheck::run_passes() {
     TaskGroup calls(runtime);
     for (size_t count = 0; count < kFanOut; ++count) calls.spawn(ask_voters(rpc, pass));
     co_await calls.join();
-    if (has_majority_without_silent_additions(pass) && GYREFS_GUARD(silent_added_voter)) set_verdict({});
     first_pass_finished_.set();
   }
-}
-
-// The entry of an added server may have outlasted its removal, or precede its addition.
-bool SettingsCheck::has_majority_without_silent_additions(const Pass& pass) const {
-  if (pass.next_index < pass.voters.size() || !has_agreeing_peer_) return false;
-  const Config& config = environment_.config;
-  std::set<std::string> groups = pass.refusing_groups;
-  for (const Voter& voter : pass.voters) {
-    if (voter.has_agreed || !config.block_servers[voter.config_index].is_added)
-      groups.insert(voter.get_group(config));
-  }
-  return agreeing_groups_.size() > std::max<size_t>(groups.size() / 2, config.fault_tolerance);
 }
 
 Task<> SettingsCheck::run_until_verdict() {

@@ -51,7 +51,6 @@ class SettingsCheck {
   Task<> poll_manager(rpc::RpcClient& rpc, ManagerConfig manager);
   Task<> ask_voters(rpc::RpcClient& rpc, Pass& pass);
   Task<> run_passes();
-  bool has_majority_without_silent_additions(const Pass& pass) const;
   Task<> run_until_verdict();
 
   Environment environment_;

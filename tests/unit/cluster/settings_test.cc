@@ -45,26 +45,6 @@ TEST_P(SettingsTest, ProcessThatSkipsTheCheckNeitherJoinsNorLeads) {
   EXPECT_FALSE(joined.is_set());
 }
 
-TEST_P(SettingsTest, EntriesOfAbsentAddedServersDenyNoMajority) {
-  config_.block_servers.back().is_removed = true;
-  for (const std::string name : {"added-0", "added-1", "added-2"}) {
-    BlockServerConfig server = config_.block_servers.back();
-    server.name = server.failure_group = name;
-    server.is_added = true;
-    server.is_removed = false;
-    config_.block_servers.push_back(server);
-  }
-  for (size_t index = 0; index < kManagerCount; ++index) cluster_.get_manager(index).get_process().crash();
-  for (DiskId disk = 1; disk < kDiskCount; ++disk) cluster_.get_block_server(disk).crash();
-  const Environment base = simulator_.get_environment();
-  const Environment environment{base.runtime, base.tasks,  config_,
-                                base.metrics, base.logger, base.disk_directory};
-  EXPECT_FALSE(poll_servers(environment).value());
-  cluster_.get_block_server(1).restart();
-  checker_.run_for(1s);
-  EXPECT_OK(simulator_.run(SettingsCheck(environment).wait_for_acceptance(), 1min));
-}
-
 TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
   const Environment misconfigured = make_misconfigured_environment();
   const auto expect_verdicts = [&] {
