@@ -34,6 +34,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [One data mover, executed by the block servers](data-mover.md)
 - [CPU time and wake-ups of the data plane](data-plane-cpu.md)
 - [The product's timeouts in the fault tests](default-timeouts-in-tests.md)
+- [128 ranks on each of 253 machines](dense-nodes-on-256-machines.md)
 - [The differential test](differential-test.md)
 - [Cached directory entries after a remote rename](directory-entries.md)
 - [Prefetching the attributes of a directory scan](directory-scans.md)
@@ -68,6 +69,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [What io_uring does to a direct I/O file](io-uring-requests.md)
 - [Attributes and names in the kernel's cache](kernel-cache.md)
 - [Wait cycles through kernel locks](kernel-wait-cycles.md)
+- [Large io_uring writes that do not mix (unfinished)](large-io-uring-writes.md)
 - [The late collapse of a checkpoint on 700 machines](late-collapse.md)
 - [A failed call has no later effect](late-effects.md)
 - [The cluster manager's lease](leader-election.md)
@@ -199,15 +201,23 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 
 Each is named in an entry, with its base commit.
 
+- [append-passthrough-trial.patch](patches/append-passthrough-trial.patch)
+- [assume-mount-after-incomplete-search.patch](patches/assume-mount-after-incomplete-search.patch)
 - [buffered-overwrite-check.patch](patches/buffered-overwrite-check.patch)
 - [data-plane-experiments.patch](patches/data-plane-experiments.patch)
+- [io-uring-write-parts.patch](patches/io-uring-write-parts.patch)
 - [leader-load-test.patch](patches/leader-load-test.patch)
+- [marker-for-deferred-correction.patch](patches/marker-for-deferred-correction.patch)
 - [nearby-placement-model.patch](patches/nearby-placement-model.patch)
 - [nearby-placement.patch](patches/nearby-placement.patch)
+- [omit-silent-added-voters.patch](patches/omit-silent-added-voters.patch)
 - [placement-model.patch](patches/placement-model.patch)
 - [prefetch-medium-writes.patch](patches/prefetch-medium-writes.patch)
+- [refuse-split-appends.patch](patches/refuse-split-appends.patch)
+- [rename-agent-thread.patch](patches/rename-agent-thread.patch)
 - [splice-cut-at-cached-size.patch](patches/splice-cut-at-cached-size.patch)
 - [stat-during-pending-write.patch](patches/stat-during-pending-write.patch)
+- [unknown-term-is-diverged.patch](patches/unknown-term-is-diverged.patch)
 - [weight-model.patch](patches/weight-model.patch)
 - [writable-shared-mappings.patch](patches/writable-shared-mappings.patch)
 - [write-path-experiments.patch](patches/write-path-experiments.patch)

@@ -16,10 +16,13 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [An attribute change deadlocked with a page fault and a remote append](blocked-raise-undone.md)
 - [A blocking lock call that begins during a lapse fails with EIO after 55 s](blocking-lock-times-out-in-lapse.md)
 - [The main job failed with 128 ranks on each node](burst-moves-the-role.md)
+- [Busy ranks with many descriptors delayed the size marker beyond the lease](busy-ranks-delay-the-size-marker.md)
+- [A cached read lets a hole punch zero a later remote write](cached-read-ends-page-zeroing.md)
 - [Each removal stalls for 100 ms after the departure of its metanode](call-to-departed-metanode.md)
 - [Cancelled commands ended an agent](cancelled-commands-end-agent.md)
 - [Two catch-ups that made no progress](catch-up-without-progress.md)
 - [A plain write of a changing buffer failed in a process with an io_uring queue](changing-buffer-taken-for-ring-entry.md)
+- [Closing `O_TMPFILE` files under a snapshot deadlocks a full cluster](closing-unnamed-files-fills-disk-logs.md)
 - [`gyrefs cluster up` succeeded without a mount](cluster-up-without-mount.md)
 - [One `chown`, `truncate` or exclusive `open` took effect twice](committed-change-repeated.md)
 - [A compaction of the fork records let orphans write under a lost lock](compaction-loses-orphan.md)
@@ -33,7 +36,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A damaged log is reported after a clean repair and a crash](damaged-log-report-after-repair.md)
 - [A switch to `data_only` defeated the check of `disk remove`](data-only-switch.md)
 - [A cluster with full disk logs could not start](deadlocked-cluster-cannot-start.md)
-- [A descriptor of a directory keeps an old default ACL after a lapse (open)](default-acl-after-a-lapse.md)
+- [A descriptor of a directory kept an old default ACL after a lapse](default-acl-after-a-lapse.md)
 - [The documented replacement on a new host was refused](default-failure-group-of-a-new-host.md)
 - [A deferred flush also deferred the retirement of an intent](deferred-flush-deferred-intent-retirement.md)
 - [A delayed rename from outside the PID namespace detached a mount (partly open)](delayed-rename-detaches-mount.md)
@@ -67,6 +70,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [`fallocate` zeroed a later write in the page cache](fallocate-zeroes-cached-page.md)
 - [An outage gave the advice to raise `address_generation`](false-address-advice.md)
 - [A threaded program got EDEADLK where Linux gives none](false-deadlock-through-later-holder.md)
+- [A write got ENOSPC just after the return of a disk](false-enospc-after-a-disk-returns.md)
 - [ENOSPC with free space, and lost preallocations](false-enospc.md)
 - [LeakSanitizer reported a false leak of a daemon in a PID namespace](false-leak-in-pid-namespace.md)
 - [A disk that is restored after its replicas have moved causes a false loss report](false-loss-report-after-restore-of-moved-disk.md)
@@ -82,7 +86,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A SETATTR reply undid an announced size](foreign-reply-undoes-announcement.md)
 - [`gyrefs format` did not sync the directories that it created](format-directory-sync.md)
 - [Behind one blocked waiter, a free record is locked once in 2 s, or never](free-range-starves.md)
-- [fsck gives no path for a damaged file that only a snapshot contains (open)](fsck-names-no-path-in-a-snapshot.md)
+- [fsck gives no path for a damaged file that only a snapshot contains](fsck-names-no-path-in-a-snapshot.md)
 - [A test of repair passed only if the cluster stopped quickly](fsck-test-depended-on-speed.md)
 - [The documented fstab line unmounted after the network had stopped](fstab-line-order.md)
 - [`ftruncate` from outside the PID namespace gave EINTR for ever](ftruncate-refused-for-ever.md)
@@ -93,13 +97,14 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A replaced disk of a full, upgraded file system was not rebuilt completely](full-upgraded-disk-never-rebuilt.md)
 - [A further request of a write was stored as another call's append](further-request-taken-for-append.md)
 - [`getcwd` failed for good after a rename during lookups of the old name](getcwd-fails-after-rename.md)
-- [`getcwd` gives an old path after its node has resumed (open)](getcwd-stale-after-resumption.md)
-- [A grace period continues although the usage was below the soft limit (open)](grace-period-is-not-reset.md)
+- [`getcwd` gave an old path after its node had resumed](getcwd-stale-after-resumption.md)
+- [A grace period continues although the usage was below the soft limit](grace-period-is-not-reset.md)
 - [A harmless `chmod` gave a group member ESTALE](group-member-gets-estale.md)
 - [A holder without a visible descriptor stopped the mount without end](hidden-holder-of-a-lost-lock.md)
 - [A new daemon removed the holder file of a running one](holder-file-of-running-daemon.md)
 - [A hung disk refused metadata reservations](hung-disk-refuses-reservations.md)
 - [A log file on a hung disk blocked its daemon](hung-log-file.md)
+- [An idle node admits a truncation whose versions do not fit (open)](idle-node-admits-large-truncation.md)
 - [A write with `RWF_NOAPPEND` was appended](ignored-noappend-flag.md)
 - [The mount helper hung if its caller ignored SIGCHLD](ignored-sigchld-hangs-mount-helper.md)
 - [An incomplete replacement makes the current disk count as rolled back (open)](incomplete-replacement-invalidates-disk.md)
@@ -107,21 +112,24 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [The manual's incremental backup kept a half-written file](incremental-backup-keeps-partial-file.md)
 - [An inherited write-only descriptor still used a stale size](inherited-descriptor-stale-size.md)
 - [The first append to an inherited log is cut after a remote truncation](inherited-log-append-cut.md)
-- [One user at the inode limit makes each snapshot stall all writers (open)](inode-limit-delays-snapshots.md)
+- [One user at the inode limit makes each snapshot stall all writers](inode-limit-delays-snapshots.md)
 - [`inspect` showed another user's private file](inspect-permission.md)
 - [A lock downgrade that failed with EINTR had taken effect](interrupted-downgrade.md)
 - [An interrupted `flock` wait removed a later shared lock of its description](interrupted-flock-removes-shared-lock.md)
 - [A leader that reaches neither enough disks nor another manager keeps its role](isolated-leader-without-reporters.md)
 - [A job of another user kept writing beside a daemon in a container](job-of-another-user-outside-pid-namespace.md)
 - [The job of an exited locker writes under a lost lock](job-of-exited-locker-writes.md)
+- [A job wrote to the local disk after an unmount, or below an unprotected mount point](job-outlives-unmount.md)
 - [The fork records missed jobs of a lost lock, and included others](jobs-missing-from-fork-search.md)
 - [The fifth pause of 5 s expelled a node](join-delay-expels-a-lapsed-node.md)
 - [`fallocate` with only `FALLOC_FL_KEEP_SIZE` set no times](keep-size-sets-no-times.md)
+- [`use_kernel_cache` gave outdated attributes after each pause of the machine](kernel-cache-after-a-machine-pause.md)
 - [The death of an agent during an exchange detaches both nested mounts (open)](killed-agent-detaches-exchanged-mounts.md)
 - [A killed process waited for two timeouts](killed-process-waits-for-two-timeouts.md)
 - [A killed reader with several threads stalled its user's calls](killed-reader-keeps-user-memory.md)
+- [One slow survey made a healthy node lapse](lapse-after-one-survey.md)
 - [One short lapse stalled 128 ranks for 49 s, and killed some with SIGBUS](lapse-of-a-node-with-many-ranks.md)
-- [A write that a lapse interrupts changes no time of the file (open)](lapsed-write-keeps-times.md)
+- [A write that a lapse interrupted changed no time of the file](lapsed-write-keeps-times.md)
 - [A link that dropped only large packets blocked a file for good](large-packet-loss.md)
 - [A large ZERO_RANGE was two changes](large-zero-range-not-atomic.md)
 - [A change took effect after an abort or a stop had failed its call](late-effect-after-abort.md)
@@ -129,7 +137,10 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A failed write changed the modification time later](late-time-change.md)
 - [Each new leader waited for a silent node's whole invalidation time](leader-change-restarts-invalidation-time.md)
 - [The leader's role alternated between two managers without end](leader-role-alternates.md)
+- [An integer option with a leading zero was octal](leading-zero-is-octal.md)
+- [Leftover `added` entries deny the majority of a migration (open)](leftover-entries-deny-majority.md)
 - [A late lease killed every appender with a file size limit](limited-appender-killed-by-marker.md)
+- [A link that had taken effect gave EIO after a lapse](link-fails-after-lapse.md)
 - [A stalled write delayed calls on unrelated files](lock-agent-delays-unrelated-files.md)
 - [A lock of a closed file caused a conflict](lock-outlasts-close.md)
 - [A long queue of lock waiters deposes each manager in turn](lock-queue-deposes-managers.md)
@@ -145,15 +156,18 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A program went on writing after it had lost its lock](lost-lock-holder-writes.md)
 - [The timeout of a lost lock terminated processes that only had the file open](lost-lock-timeout-kills-readers.md)
 - [The holders of a lost flock lock were identified by counting descriptions](lost-lock-wrong-description.md)
+- [A directory lacked entries without an error after the loss of a metadata log](lost-log-hides-missing-entries.md)
 - [A lost or outdated region table frees the shards on intact disks](lost-region-table-trims-intact-shards.md)
 - [Five statements about the operator's tools were false](manual-statements-of-operator-tools.md)
-- [Many threads on a machine may delay the splice barrier until writes fail (open)](many-threads-delay-the-splice-barrier.md)
+- [Thousands of lost locks on shared files escape lost_lock_timeout](many-lost-locks-escape-the-timeout.md)
+- [Many threads on a machine delayed the splice barrier until writes failed](many-threads-delay-the-splice-barrier.md)
 - [A metanode reported itself, and was expelled without a fault](metanode-reports-itself.md)
 - [A manager did not say why changed addresses gave no leader](missing-address-advice.md)
 - [A mount in a namespace without a process was detached](mount-in-namespace-without-process.md)
 - [The test of `rmdir` after `umount` failed beside other tests](mount-point-test-meets-a-namespace-copy.md)
 - [A move stored an empty shard as verified](move-marks-empty-shard-verified.md)
 - [A new leader that was cut off from more than f failure groups kept its role](new-leader-without-disks.md)
+- [A manager that started during a lapse deferred all lock calls](new-manager-defers-unrelated-locks.md)
 - [Overwrites got ENOSPC while one of six disks was down](no-compaction-during-outage.md)
 - [No leader is elected after a term ends during a split](no-leader-after-unpublished-split.md)
 - [A lazily unmounted daemon removed the fork records of its successor](old-daemon-removes-fork-records.md)
@@ -180,33 +194,36 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [One block server's outdated addresses spread to the cluster](outdated-addresses-spread.md)
 - [Outdated anchors aborted a block server](outdated-anchors-abort.md)
 - [One outdated configuration file caused a false report of lost metadata](outdated-file-reports-loss.md)
+- [The verdict "outdated" was forgotten at a restart](outdated-verdict-forgotten.md)
 - [`copy_file_range` accepted overlapping ranges of one file](overlapping-copy-between-node-ids.md)
 - [An overwrite of a preallocated range gets ENOSPC](overwrite-of-preallocated-range.md)
 - [Open: an io_uring overwrite gets EINTR after another node has rewritten the file](overwrite-refused-after-remote-rewrite.md)
 - [A plain io_uring overwrite got EINTR after a remote rewrite](overwrite-refused-after-rewrite-of-closed-file.md)
-- [Overwrites time out if the remaining quota fits only a few writes (open)](overwrites-wait-for-quota-credit.md)
-- [A descriptor can miss its own node's change of an ACL by path (open)](own-acl-change-misses-descriptor.md)
+- [Overwrites time out if the remaining quota fits only a few writes](overwrites-wait-for-quota-credit.md)
+- [A descriptor missed its own node's change of an ACL by path](own-acl-change-misses-descriptor.md)
 - [`F_OFD_GETLK` with `F_UNLCK` returned the lock of another owner](own-lock-query.md)
-- [The page faults after a stall share its timeout (open)](page-faults-share-a-timeout.md)
+- [Fix](page-faults-share-a-timeout.md)
 - [Writes to a block server promoted the same pages for ever](page-promotion-livelock.md)
 - [SIGBUS and EIO when a file is truncated and grows](page-read-after-truncation.md)
 - [A page READ behind an invalidation had no timeout](page-read-behind-barrier-has-no-timeout.md)
 - [`format --force` overwrote another file than the configured one](parent-path-ignores-symbolic-link.md)
 - [A block server overwrote the partition table of a reused disk](partitioned-disk-overwritten.md)
 - [`test_partly_failed_write_stores_a_prefix` failed on a new kernel build](partly-failed-write-test.md)
+- [A loop over paths got EIO early, and a path with `..` had no timeout](path-loops-share-a-timeout.md)
 - [A periodic signal kept a lock request waiting without limit](periodic-signal-restarts-lock-wait.md)
 - [Preallocated writes took the margin that the widening needs](preallocated-writes-take-the-margin.md)
 - [A prepared write waits for space twice](prepared-write-waits-for-space-twice.md)
 - [A manager from before a format writes its disk table into the new cluster](previous-manager-overwrites-disk-table.md)
 - [The daemon read the `/proc` of another PID namespace](proc-of-another-pid-namespace.md)
-- [`project create` reports an outside link that does not exist (open)](project-create-reports-false-outside-link.md)
-- [The project scan locks the directories of all links of a file at once (open)](project-scan-locks-all-link-directories.md)
+- [`project create` reports an outside link that does not exist](project-create-reports-false-outside-link.md)
+- [The project scan locks the directories of all links of a file at once](project-scan-locks-all-link-directories.md)
 - [Unlinks in random order filled the log of a full disk](promoted-pages-stay-in-log.md)
 - [`fs.protected_hardlinks` and `fs.protected_regular` were read only at mount time](protected-settings-read-once.md)
 - [A test's ptrace steps outlasted the lease](ptrace-steps-outlast-lease.md)
 - [Any user got root's queries through an overlay](queries-through-an-overlay.md)
 - [Thousands of queued token requests make their node lapse repeatedly](queued-token-requests-block-node.md)
-- [`quota set --grace` is discarded for an account without limits (open)](quota-set-discards-grace-period.md)
+- [The ranks of a mount waited for their ENOSPC in turn](queued-writes-wait-for-enospc-in-turn.md)
+- [`quota set --grace` is discarded for an account without limits](quota-set-discards-grace-period.md)
 - [`sendfile` returned zeros after a copy had raced with a truncation](raise-after-page-wait.md)
 - [A read-ahead of several READs blocked the invalidation at the end of a lease](read-ahead-blocks-lease-end-invalidation.md)
 - [A new read was refused as a continuation, and a continuation was not checked](read-taken-for-continuation.md)
@@ -219,7 +236,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [An untraceable caller got EINTR after a wait for a lock](refusal-after-lock-wait.md)
 - [After one failed write, the overwrites of an untraceable caller got EINTR thousands of times](refused-continuations-multiply.md)
 - [`gyrefs format --force` deletes a shared disk file before it refuses](refused-format-deletes-shared-disk.md)
-- [A refused repair gets a lapsed node expelled (open)](refused-repair-expels-lapsed-node.md)
+- [A refused repair gets a lapsed node expelled](refused-repair-expels-lapsed-node.md)
 - [The test of refused trims refused no trim](refused-trim-test-refused-no-trim.md)
 - [A node without links to the block servers rejoins and blocks its own recovery](rejoin-without-disk-links-blocks-recovery.md)
 - [A relayed change count made a harmless rollback look like a loss](relayed-count-reports-false-loss.md)
@@ -232,7 +249,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [After ESTALE, a removed file counts toward its quota for 2 s (open)](removed-file-counts-after-estale.md)
 - [A remote rename detaches the mounts below its directory](rename-detaches-mounts.md)
 - [An open FIFO gives ESTALE after a remote rename and a local unlink](renamed-fifo-estale.md)
-- [Renames of many nodes onto one name take quadratic time (open)](renames-onto-one-name.md)
+- [Renames of many nodes onto one name took quadratic time](renames-onto-one-name.md)
 - [A repair beside a stopped disk left an intact cluster critical](repair-beside-stopped-disk.md)
 - [A repair changed the modification time of a damaged file](repair-changes-mtime.md)
 - [A repair could delete pages of the region table](repair-deletes-table-pages.md)
@@ -250,6 +267,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A repair waited silently for a stopped disk](repair-waits-for-stopped-disk.md)
 - [A repair waits for an unmount without naming the node](repair-waits-silently-for-unmount.md)
 - [The deletion of a snapshot reported repaired damage again](repaired-damage-is-reported-again.md)
+- [sendfile gave EIO after a pause of its daemon](repeated-read-fails-after-a-pause.md)
 - [`disk replace` reports a stopped block server as up after a change of the leader](replace-reports-stopped-server-as-up.md)
 - [The old block server of a replaced disk blocked a cold start](replaced-server-blocks-cold-start.md)
 - [The old block server of a replaced disk disabled its replacement](replaced-server-returns.md)
@@ -263,12 +281,14 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Restarts prevented the scrub of metadata pages](restarts-prevent-metadata-scrub.md)
 - [Three documented procedures were incomplete](restore-procedures.md)
 - [The manager of a restored copy stopped the original cluster](restored-copy-leads-the-original.md)
+- [A suspended repair expelled the nodes of a repaired cluster](resumed-repair-expels-nodes.md)
 - [A retransmitted disk command undoes a later one](retransmitted-disk-command.md)
 - [One rolled-back disk caused a false report of lost metadata](returned-disk-reports-false-loss.md)
 - [A returning `write` explained the request of an io_uring entry](returning-write-explains-ring-request.md)
 - [A process with the id of a killed agent is taken for it](reused-agent-id.md)
 - [A late release removed the lock of the next owner](reused-lock-owner.md)
 - [A reused process id disables the refusal of an orphan](reused-process-id-hides-orphan.md)
+- [A directory has the wrong parent after its rename is reverted during a lapse](reverted-rename-after-lapse.md)
 - [A stalled unlink passed with a revoked directory permission](revoked-permission-after-stall.md)
 - [An io_uring append overwrote data during a `splice` or `io_submit` of its thread](ring-append-during-splice.md)
 - [An io_uring append overwrote another node's record after a truncation](ring-append-overwrites-after-truncation.md)
@@ -305,15 +325,16 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [The simulation of 2,000 nodes failed on a loaded machine](simulation-timeout-under-load.md)
 - [Three seeds that failed by errors of the simulator](simulator-fault-accounting.md)
 - [A write-only descriptor relied on the size watch of another descriptor](size-watch-of-another-descriptor.md)
+- [Slow machines receive the last writes of a large cluster (open)](slow-disks-take-the-last-writes.md)
 - [A shutdown cut a slow split call short](slow-split-call-cut-by-shutdown.md)
-- [`gyrefs top` splits a job of Slurm 26.05 by task (open)](slurm-job-is-split-in-top.md)
+- [`gyrefs top` splits a job of Slurm 26.05 by task](slurm-job-is-split-in-top.md)
 - [A smaller added disk got no data](small-disk-gets-no-data.md)
-- [A waiting `snapshot create` blocks its directory (open)](snapshot-command-blocks-its-directory.md)
-- [A snapshot contains a part of one `copy_file_range` call (open)](snapshot-contains-part-of-a-copy.md)
+- [A waiting `snapshot create` blocks its directory](snapshot-command-blocks-its-directory.md)
+- [A snapshot contains a part of one `copy_file_range` call](snapshot-contains-part-of-a-copy.md)
 - [The creation of a project's snapshot gave ENOTDIR after a concurrent deletion](snapshot-deleted-during-its-creation.md)
-- [The times of `.snapshots` miss a deletion, or go back (open)](snapshot-directory-time-goes-back.md)
+- [The times of `.snapshots` miss a deletion, or go back](snapshot-directory-time-goes-back.md)
 - [Archives of snapshots gave hard-linked files the contents of others](snapshot-inode-numbers-merge-files.md)
-- [A snapshot keeps the space of an `O_TMPFILE` file (open)](snapshot-keeps-space-of-unnamed-file.md)
+- [A snapshot keeps the space of an `O_TMPFILE` file](snapshot-keeps-space-of-unnamed-file.md)
 - [`splice` ended at an obsolete size during a local truncation](splice-ends-at-an-obsolete-size.md)
 - [`splice` failed with EIO on a healthy node](splice-error-under-marker.md)
 - [The splice barrier missed a call whose descriptor was closed](splice-with-closed-descriptor.md)
@@ -326,8 +347,10 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A stall moved the role to a machine that only seemed idle](stall-makes-machines-seem-idle.md)
 - [Stalled reads starve the read of an intact file](stalled-reads-starve-another-read.md)
 - [Repeated expulsions for a stalled revoke cause no admission delay](stalled-revokes-bypass-admission-delay.md)
-- [After a long outage, every writer calls every other node (open)](stalled-writers-notify-all-nodes.md)
+- [After a long outage, every writer called every other node](stalled-writers-notify-all-nodes.md)
 - [A standby manager executes a finished disk command again](standby-repeats-disk-command.md)
+- [A start waits although only `f` failure groups are down](start-waits-for-a-missing-disk.md)
+- [A program that starts during a lapse is taken for overwritten](starting-program-fails-after-a-lapse.md)
 - [`mkdir` timed out on a saturated machine, without a fault](starved-mount-search.md)
 - [`stat` could miss a remote truncation at the start of a local one](stat-at-the-start-of-a-truncation.md)
 - [A `stat` missed an append that had timed out](stat-on-the-metanode-misses-a-timed-out-append.md)
@@ -351,20 +374,21 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A small io_uring read mixed two writes](torn-small-ring-read.md)
 - [An io_uring read of many buffers across the end of a file mixed two writes](torn-vector-read-across-the-end.md)
 - [Any transaction could overdraw the disk log](transactions-overdraw-disk-log.md)
-- [`ftruncate` by every rank of a large job fails with EIO (open)](truncation-by-every-rank.md)
+- [`ftruncate` by every rank of a large job failed with EIO](truncation-by-every-rank.md)
 - [A failed asynchronous write removed another node's records, and `ftruncate` gave EPERM](truncation-outside-pid-namespace.md)
 - [Neither of two dead disks could be removed](two-dead-disks-cannot-be-removed.md)
-- [The space of unaligned overwrites is never freed (open)](unaligned-overwrites-are-not-compacted.md)
+- [The space of unaligned overwrites was never freed](unaligned-overwrites-are-not-compacted.md)
 - [A changed frame with a valid checksum was accepted](unauthenticated-frames.md)
 - [One write over a fragmented range was an unbounded transaction](unbounded-overwrite.md)
 - [A removal beside a smaller disk failed midway](unequal-removal-fails-midway.md)
 - [The versions of unflushed writes fill the disk logs](unflushed-versions-fill-disk-log.md)
 - [An unlock from `SEEK_END` of a deleted file did not end the refusal](unlock-of-deleted-file-keeps-refusal.md)
-- [An `O_TMPFILE` file cannot be linked after a change of its project (open)](unnamed-file-keeps-its-project.md)
+- [An `O_TMPFILE` file cannot be linked after a change of its project](unnamed-file-keeps-its-project.md)
 - [A leader to which nobody could connect kept its role](unreachable-leader-keeps-its-role.md)
 - [A leader that no node could reach expelled every node](unreachable-new-leader.md)
 - [An unreachable disk blocked the rebuild of another](unreachable-target-blocks-rebuild.md)
 - [Attribute changes and scans stopped a full cluster](unreserved-metadata-growth.md)
+- [Added disks that had not started counted as failed groups](unstarted-disks-count-as-failed.md)
 - [An untraceable child from before an OFD lock kept writing](untraceable-child-from-before-ofd-lock.md)
 - [An untraceable job with the inherited descriptor kept writing](untraceable-job-of-exited-opener.md)
 - [A plain write or `ftruncate` of an untraceable caller gets EINTR (partly fixed)](untraceable-overwrite-refused.md)
@@ -372,7 +396,9 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [An untraceable program unlocked at a stale `SEEK_END`](untraceable-unlock-at-stale-end.md)
 - [An unused io_uring queue lets an append be stored in a hole](unused-queue-lets-append-into-hole.md)
 - [Three commands mishandled unusual paths](unusual-command-paths.md)
-- [Processes that upgrade a shared lock get EDEADLK one at a time (open)](upgrade-deadlocks-end-serially.md)
+- [Processes that upgrade a shared lock get EDEADLK one at a time](upgrade-deadlocks-end-serially.md)
+- [The usage totals of many owners deadlock a full cluster (open)](usage-totals-fill-disk-logs.md)
+- [The estimate of versions counts preallocated sectors as free (open)](version-estimate-counts-preallocated-sectors.md)
 - [The estimate of its versions refuses a truncation that fits](version-estimate-refuses-truncation.md)
 - [`..` missed renames after a rejoin](watches-missing-after-rejoin.md)
 - [The weather example lost its checkpoint, or continued from a wrong one](weather-example-drops-errors.md)
@@ -388,7 +414,9 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Writes wait for a data mover whose moves all fail](writes-wait-for-failing-moves.md)
 - [An MPI rank that polled with `sched_yield` stalled a size announcement](yielding-thread-stalls-announcement.md)
 - [Zero-copy sends had no fallback](zero-copy-without-fallback.md)
+- [A loop of `FALLOC_FL_ZERO_RANGE` deferred every ENOSPC](zero-range-defers-enospc.md)
 - [ZERO_RANGE erased data and then failed on a full file system](zero-range-on-full-file-system.md)
+- [A zeroed range changed its file again after a lapse](zero-range-repeated-after-lapse.md)
 - [A large ZERO_RANGE reserved space beyond a truncation](zero-range-reserves-beyond-truncation.md)
 - [FALLOC_FL_ZERO_RANGE failed after two lapses in a row](zeroing-across-two-lapses.md)
 - [`sendfile` returned zeros after a `stat` had lowered the cached size](zeros-during-marker-transitions.md)

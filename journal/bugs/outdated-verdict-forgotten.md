@@ -21,3 +21,8 @@ Tests: `VerdictOutlastsARestartWithoutTheCurrentDisk`, which fails without the g
 | A candidate commits after a swap within 2 s | Not tried. To send the history of the record that it has read does not suffice, because that of an image precedes the current one. It would have to send its uncommitted term. |
 | A disk of an earlier cluster with the instance id 0 is present at the first start of format 5 | Not tried. To refuse the first stamp until fsck is clean comes too late: the catch-up merges that disk before any leader exists. |
 | Every current disk is absent, or the rollback is short | A local file with the last stamp [is no proof](start-waits-for-a-missing-disk.md#no-rule-is-safe). A file that refuses older disks would also refuse the restore of all images, which presents the same bytes. |
+
+## A wait that the fix has added
+
+An independent test, model-labelled, restored the third disk too, with the entry of a removed disk still in the configuration. The two disks with the verdict stayed `unconfirmed` (2 of 2 runs), because the verdict ends only once every entry has reported.
+Neither a zeroed disk nor `disk confirm` ends that wait, although the log advises both. `fsck --repair` does, and the files were intact. The fix stays, because the old files that it prevents are worse than this wait.

@@ -62,3 +62,5 @@ With the fix, six runs of that load with 94,000 appends had no zeros, and their 
 ## Tests
 
 The three tests of `DelayedWriteReplyTest` fail without `record_attribute_reply`. For the first cause: `KernelCacheTest.FillsNoShortPageBelowAWriteThatWaitsForAnotherPage` and `FillsNoShortPageWhileTheNextPageIsLocked`. `LowersSizeThatWriteRaisesAfterItHasWaitedForPage` expected the short page for any READ, and now expects it for a page fault only.
+
+An independent test of the last fix, model-labelled, had 12 clean runs with 242,101 appends. Its 8 runs without the fix were clean too, so only the traced runs and the unit test support it.
