@@ -22,11 +22,13 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Cancelled commands ended an agent](cancelled-commands-end-agent.md)
 - [Two catch-ups that made no progress](catch-up-without-progress.md)
 - [A plain write of a changing buffer failed in a process with an io_uring queue](changing-buffer-taken-for-ring-entry.md)
+- [A deferred change took one checkpoint step for each operation](checkpoint-step-for-each-operation.md)
 - [Closing `O_TMPFILE` files under a snapshot deadlocks a full cluster](closing-unnamed-files-fills-disk-logs.md)
 - [`gyrefs cluster up` succeeded without a mount](cluster-up-without-mount.md)
 - [One `chown`, `truncate` or exclusive `open` took effect twice](committed-change-repeated.md)
 - [A compaction of the fork records let orphans write under a lost lock](compaction-loses-orphan.md)
 - [Concurrent exchanges detach a nested mount](concurrent-exchanges-detach-mount.md)
+- [`disk confirm` counts an added disk that has never started (open)](confirm-counts-unstarted-disks.md)
 - [`copy_file_range` within a file copied bytes from beyond its old end](copy-reads-its-own-extension.md)
 - [A corrupt last batch was taken for a torn write](corrupt-last-batch.md)
 - [One damaged sector took a disk out of service](corrupt-superblock.md)
@@ -104,7 +106,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A new daemon removed the holder file of a running one](holder-file-of-running-daemon.md)
 - [A hung disk refused metadata reservations](hung-disk-refuses-reservations.md)
 - [A log file on a hung disk blocked its daemon](hung-log-file.md)
-- [An idle node admits a truncation whose versions do not fit (open)](idle-node-admits-large-truncation.md)
+- [A removal under a snapshot counted on sectors that were not free](idle-node-admits-large-truncation.md)
 - [A write with `RWF_NOAPPEND` was appended](ignored-noappend-flag.md)
 - [The mount helper hung if its caller ignored SIGCHLD](ignored-sigchld-hangs-mount-helper.md)
 - [An incomplete replacement makes the current disk count as rolled back (open)](incomplete-replacement-invalidates-disk.md)
@@ -131,6 +133,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [One short lapse stalled 128 ranks for 49 s, and killed some with SIGBUS](lapse-of-a-node-with-many-ranks.md)
 - [A write that a lapse interrupted changed no time of the file](lapsed-write-keeps-times.md)
 - [A link that dropped only large packets blocked a file for good](large-packet-loss.md)
+- [A truncation of many extents blocked its file, and a read of them took 1.9 KB for each](large-truncation-blocks-its-file.md)
 - [A large ZERO_RANGE was two changes](large-zero-range-not-atomic.md)
 - [A change took effect after an abort or a stop had failed its call](late-effect-after-abort.md)
 - [A cut-off watcher missed an extension that timed out](late-extension.md)
@@ -141,6 +144,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Leftover `added` entries deny the majority of a migration (open)](leftover-entries-deny-majority.md)
 - [A late lease killed every appender with a file size limit](limited-appender-killed-by-marker.md)
 - [A link that had taken effect gave EIO after a lapse](link-fails-after-lapse.md)
+- [After a restore, `linkat` of an old descriptor names another file (open)](link-of-a-retired-node-id.md)
 - [A stalled write delayed calls on unrelated files](lock-agent-delays-unrelated-files.md)
 - [A lock of a closed file caused a conflict](lock-outlasts-close.md)
 - [A long queue of lock waiters deposes each manager in turn](lock-queue-deposes-managers.md)
@@ -273,7 +277,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [The old block server of a replaced disk disabled its replacement](replaced-server-returns.md)
 - [A replacement took the boot of the replaced server for its own rollback](replacement-reports-false-rollback.md)
 - [Moves of metadata starved the replacement of a disk](replacement-starved-by-moves.md)
-- [The replay of a deadlocked cluster consumes the extension of its logs (open)](replay-consumes-log-extension.md)
+- [The replay of a deadlocked cluster consumed the extension of its logs](replay-consumes-log-extension.md)
 - [`stat` could give the size marker, and `lseek` failed in a pause](reply-under-the-size-marker.md)
 - [After a network outage, a reply waits for an old retransmission](reply-waits-for-retransmission.md)
 - [A process that had run on other disks overwrote the current ones](requests-of-another-history.md)
@@ -329,6 +333,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A shutdown cut a slow split call short](slow-split-call-cut-by-shutdown.md)
 - [`gyrefs top` splits a job of Slurm 26.05 by task](slurm-job-is-split-in-top.md)
 - [A smaller added disk got no data](small-disk-gets-no-data.md)
+- [A truncation of a few bytes gave ENOSPC](small-truncation-gives-enospc.md)
 - [A waiting `snapshot create` blocks its directory](snapshot-command-blocks-its-directory.md)
 - [A snapshot contains a part of one `copy_file_range` call](snapshot-contains-part-of-a-copy.md)
 - [The creation of a project's snapshot gave ENOTDIR after a concurrent deletion](snapshot-deleted-during-its-creation.md)
@@ -397,8 +402,8 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [An unused io_uring queue lets an append be stored in a hole](unused-queue-lets-append-into-hole.md)
 - [Three commands mishandled unusual paths](unusual-command-paths.md)
 - [Processes that upgrade a shared lock get EDEADLK one at a time](upgrade-deadlocks-end-serially.md)
-- [The usage totals of many owners deadlock a full cluster (open)](usage-totals-fill-disk-logs.md)
-- [The estimate of versions counts preallocated sectors as free (open)](version-estimate-counts-preallocated-sectors.md)
+- [The usage totals of many owners deadlocked a full file system](usage-totals-fill-disk-logs.md)
+- [The estimate of versions counted preallocated sectors as free](version-estimate-counts-preallocated-sectors.md)
 - [The estimate of its versions refuses a truncation that fits](version-estimate-refuses-truncation.md)
 - [`..` missed renames after a rejoin](watches-missing-after-rejoin.md)
 - [The weather example lost its checkpoint, or continued from a wrong one](weather-example-drops-errors.md)

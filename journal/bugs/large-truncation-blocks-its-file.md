@@ -46,3 +46,15 @@ The check with 10 million extents had 20 disks of 96 MiB, whose data and metadat
 - `fallocate` and a hole punch still take a time proportional to the entries of their range, and the deadline of a call does not move with its progress. By the rates above, they time out near 7 and 14 million extents.
 - A write far beyond the offset of an unfinished truncation waits for the steps up to there.
 - A read keeps about 200 bytes for each extent of its range, because its mappings are one atomic snapshot.
+
+## The bound of the test with slow disks
+
+`SlowTruncationReturnsBeforeItsLastStep` began with the bound of 2 units that holds on fast disks, then had 4, and failed with 4.6 after other changes had moved its schedule. Both were guesses, so the peak of the used bytes was measured,
+in units above the full state, with disks that take up to 100 ms:
+
+| Extents | 40,000 | 80,000 | 160,000 |
+|---|---|---|---|
+| The truncation within the call (`3aeb5b30`) | 7.0 | 5.0 | 3.8 |
+| In the background | 5.0 | 5.2 | 3.7 |
+
+The peak is temporary, does not grow with the extents, and is not from this change. The test now allows 7 units. `TruncationFreesItsEarlierSteps` keeps its bound of 2.

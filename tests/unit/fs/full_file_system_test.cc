@@ -284,8 +284,8 @@ TEST_F(FullFileSystemTest, SlowTruncationReturnsBeforeItsLastStep) {
   expect_space_for_creation();
   EXPECT_GT(simulator_.get_counter_total("truncation_step_count"), 2 * step_count);
   observer.shut_down();
-  // On slow disks, the copies of a checkpoint and those of an eviction can exist together.
-  expect_bounded_growth(4);
+  // On slow disks, the copies of checkpoints take up to 7 units, also in a truncation within the call.
+  expect_bounded_growth(7);
 }
 
 TEST_F(FullFileSystemTest, ReadOfManyExtentsProceedsInSteps) {
