@@ -16,3 +16,17 @@ The commands are those of [the manual](../docs/performance.md#the-forecast), and
 
 The checkpoint of 16 mounts was slower in each pair, by 1 to 16%, and the extraction by 7 to 19%. The ranges overlap, but both may be real. The extraction probably pays for the
 [retention of new files](retention-of-new-files.md), and for the later move of a directory's role. The fixes were not timed one by one, and the commits after `89df5246` not at all.
+
+## The later fixes
+
+`3aeb5b30` alternated with `e4b723ef` in the same way, on another machine, whose processors often waited for their host. The 8 x 128 ranks ran beside 8 idle mounts. The fixes were not timed one by one.
+
+| Measure | `3aeb5b30` | `e4b723ef` |
+|---|---|---|
+| Checkpoint, 16 mounts, MB/s | 2,235; 2,453; 2,665 | 2,876; 2,557; 2,720 |
+| Its terrain read | 4,673; 4,238; 4,417 | 5,432; 4,951; 4,930 |
+| Checkpoint, 8 mounts x 128 ranks | 2,514; 2,388; 2,431 | 2,630; 2,462; 2,530 |
+| Records of 47,008 bytes | 136; 120; 138 | 163; 144; 120 |
+| `tar -x`, ms | 4,013; 5,701; 4,355 | 4,251; 4,528; 4,407 |
+
+No cost shows within that noise.

@@ -15,6 +15,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Many blocked inode locks delay the truncation of an idle file](blocked-lock-agents-delay-idle-file.md)
 - [An attribute change deadlocked with a page fault and a remote append](blocked-raise-undone.md)
 - [A blocking lock call that begins during a lapse fails with EIO after 55 s](blocking-lock-times-out-in-lapse.md)
+- [One end of a broken link keeps lapsing (open)](broken-link-causes-repeated-lapses.md)
 - [The main job failed with 128 ranks on each node](burst-moves-the-role.md)
 - [Busy ranks with many descriptors delayed the size marker beyond the lease](busy-ranks-delay-the-size-marker.md)
 - [A cached read lets a hole punch zero a later remote write](cached-read-ends-page-zeroing.md)

@@ -58,3 +58,8 @@ in units above the full state, with disks that take up to 100 ms:
 | In the background | 5.0 | 5.2 | 3.7 |
 
 The peak is temporary, does not grow with the extents, and is not from this change. The test now allows 7 units. `TruncationFreesItsEarlierSteps` keeps its bound of 2.
+
+## EDQUOT after the return
+
+An independent test, model-labelled, truncated a file of 4.5 million extents at a quota limit, and wrote it again. The write gave EDQUOT after 8 s, in 3 of 3 runs. The charge of the inode counts the entries beyond the truncation offset,
+and a poll waits only 2 s for the cleaner. This is new with the background steps, which stay: before them, such a truncation blocked its file and could time out. No fix was tried.

@@ -14,14 +14,17 @@ To spare every process that does not descend from the requester was rejected. In
 
 ## A requester that has exited
 
-After a restart, nothing identified the description in that example, so all processes with the file were terminated. A record of the processes that share the description at the grant would need a search of `/proc` for each lock.
-But the daemon knows which thread has opened it, and that is the shell. So the record also has the opener, which takes the role of a requester that is gone. It uses bytes that earlier releases left zero, so their records stay valid.
-The case `exited_locker_and_restart` of the test below fails with the binary of `3aeb5b30`.
+After a restart, nothing identifies the description in that example, so all processes with the file are terminated (`test_timeout_of_an_inherited_lock_terminates_no_reader_after_a_restart`, an expected failure).
+A record of the processes that share the description at the grant would need a search of `/proc` for each lock. Two attempts let the opener of the description, which is the shell, stand for the requester. Independent tests, model-labelled, broke both below a subreaper:
 
-Our first version spared every process whose description differed from the opener's. An independent test, model-labelled, ran `exec 9>>lock; flock 9; setsid -f worker; exec 9>>lock` below a subreaper: the worker was spared, and wrote without its lock in 3 of 3 runs.
-So only the processes that have started before the open are spared. `test_orphan_with_the_lock_of_an_opener_that_has_reopened_the_file_is_terminated` fails without that rule.
+| Attempt | The true holder that was spared, and wrote without its lock |
+|---|---|
+| `85d97eda`: spare each process whose description differs from the opener's | `exec 9>>lock; flock 9; setsid -f worker; exec 9>>lock`, 3 of 3 runs |
+| `96aa4a63`: spare only those that are older than the open | An older worker that has received the descriptor through a socket, 2 of 2 runs |
 
-If the opener is gone too, or was not a main thread, all processes with the file are still terminated. Sparing them could let the true holder write without its lock.
+A write without the lock is worse than a terminated reader, so both are undone.
+
+The second test also found that gap with a live requester, as in 0.5.0: if it calls `flock` itself, detaches a worker below a subreaper and opens the file again, that worker is spared. Counting every younger process would terminate the readers again.
 
 ## Tests
 

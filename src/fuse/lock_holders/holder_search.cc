@@ -268,8 +268,8 @@ Result<bool> shares_description(ThreadDescriptor descriptor, std::vector<ThreadD
   return false;
 }
 
-// A dead mount does not identify a description, so the descriptors of `locker` stand for that of the lock.
-// That is its requester, or else its opener, or null.
+// A dead mount does not identify a description, so the descriptors of `locker`, which may be null, stand for
+// that of the lock.
 Ownership classify_user_of_dead_mount(const ProcessTree& tree, const FileUser& user, const FileUser* locker,
                                       const SearchedLock& lock) {
   const ProcessIdentity process = user.process.identity;
@@ -280,12 +280,7 @@ Ownership classify_user_of_dead_mount(const ProcessTree& tree, const FileUser& u
     return shares_description(descriptor, locker->descriptors, lock.holder.file);
   });
   // The locker may have passed the lock to a child, and have opened the file again.
-  // An opener is often a loop that does so. Its orphans can have any ancestor as their parent. /proc rounds a
-  // start time down to a clock tick.
-  const TimePoint open_time = lock.holder.grant_time - 1ms * (lock.holder.open_age_milliseconds + int64_t{1});
   const bool may_be_descendant =
-      (!is_locker(locker->process.identity, lock.holder) &&
-       process.start_time + Duration(1s) / sysconf(_SC_CLK_TCK) >= open_time) ||
       std::ranges::count(tree.list_subtree(locker->process), process, &FoundProcess::identity) > 0 ||
       (user.parent_id == kInitProcessId && process.start_time >= locker->process.identity.start_time);
   return may_be_descendant ? std::max(ownership, Ownership::kPossible) : ownership;
@@ -298,12 +293,8 @@ void add_lock_result(const ProcessTree& tree, uint64_t key, const SearchedLock& 
   const uint64_t superblock_id = read_superblock_id(lock.holder.file.device);
   const bool is_mount_known = superblock_id != 0 && lock.holder.superblock_id != 0;
   if (is_mount_known && superblock_id != lock.holder.superblock_id) return;
-  const auto find_user = [&](auto has_role) {
-    return std::ranges::find_if(
-        users, [&](const FileUser& user) { return has_role(user.process.identity, lock.holder); });
-  };
-  auto locker = find_user(is_locker);
-  if (locker == users.end()) locker = find_user(is_opener);
+  const auto locker = std::ranges::find_if(
+      users, [&](const FileUser& user) { return is_locker(user.process.identity, lock.holder); });
   const auto has_file_number = [&](ThreadDescriptor descriptor) -> Result<bool> {
     ASSIGN_OR_RETURN(const uint64_t number, numbers.get_file_number(descriptor));
     return number == lock.file_number;

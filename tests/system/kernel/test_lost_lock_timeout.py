@@ -107,12 +107,9 @@ def test_only_the_holder_and_its_descendants_are_terminated(cluster, fault, fami
 @pytest.mark.parametrize(("fault", "lock_statement", "reader_statement"), [
     ("expulsion", LOCK_STATEMENTS["flock"], MAP_STATEMENT), ("expulsion", LOCK_STATEMENTS["ofd"], "pass"),
     ("expulsion", INHERITED_LOCK_STATEMENT, "pass"),
-    ("kill", LOCK_STATEMENTS["flock"], "pass"), ("kill", INHERITED_LOCK_STATEMENT, "pass")],
-    ids=["mapping", "ofd", "exited_locker", "restart", "exited_locker_and_restart"])
+    ("kill", LOCK_STATEMENTS["flock"], "pass")], ids=["mapping", "ofd", "exited_locker", "restart"])
 def test_reader_of_the_locked_file_is_not_terminated(cluster, fault, lock_statement, reader_statement):
     with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as reader:
-        # The start time of the reader, which /proc has in ticks of 10 ms, precedes the open.
-        reader.run_statements("import time; time.sleep(0.05)")
         holder.run_statements(OPEN_STATEMENT, lock_statement)
         reader.run_statements(OPEN_STATEMENT, reader_statement)
         drop_locks_of_first_node(cluster, fault)

@@ -10,6 +10,7 @@ import pytest
 from harness import MIB, open_descriptor, wait_until
 from known_issue_support import is_successful, mark_known_issue
 from lock_owners_support import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
+from lost_locks_support import OPEN_STATEMENT, Interpreter, drop_locks_of_first_node
 from system_calls import get_cached_size
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -84,3 +85,16 @@ def test_wait_through_a_closed_descriptor_leaves_no_lock_during_an_overlapping_w
             fcntl.lockf(contender, fcntl.LOCK_UN, 1)
             process.run_statements("first_waiter.join()")
             wait_until(lambda: not is_byte_locked(contender, 0), timeout=2)
+
+
+@mark_known_issue("a dead mount does not show which open file description has a flock lock", strict=True)
+def test_timeout_of_an_inherited_lock_terminates_no_reader_after_a_restart(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, lost_lock_timeout="2s")
+    with Interpreter(cluster.mounts[0]) as holder, Interpreter(cluster.mounts[0]) as reader:
+        holder.run_statements(OPEN_STATEMENT, "subprocess.check_call(['flock', str(lock)], pass_fds=[lock])")
+        reader.run_statements("os.open(f'{root}/lock', os.O_RDONLY)")
+        drop_locks_of_first_node(cluster, "kill")
+        holder.process.wait(60)
+        # The mount serves again once every signalled process has exited.
+        wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
+    assert reader.process.returncode == 0
