@@ -116,3 +116,8 @@ Cost: such a write gets ENOSPC at once, where it succeeded if the link returned 
 
 **19407074** is no stall. On d6fd493, its operation made 888 writes of 267 MB in 55 s, got ENOSPC, and read everything back in one call of 24 s. With a limit of 300 s, it ends at 80 s and the seed passes.
 The check limits a whole operation, and P5 only a call, so a seed with many slow disks to fill can exceed it. The check was not changed. `EachWriteOfALongFillEndsInTime` asserts the limit for each call of such a fill.
+
+## Seed 5200029
+
+Of 300 new seeds of `--fill-and-delete`, this one stalls in the phase of the changes, with no warning in its log. It is not diagnosed. Since `37997d9d`, a flush whose versions do not fit waits for space, which is the first suspect.
+2,000 new seeds of other modes passed on the same build, 1,500 of them with the default timeouts.

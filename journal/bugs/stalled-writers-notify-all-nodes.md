@@ -44,3 +44,5 @@ One run on all 32 shared cores had no error. Its last write ended 7.9 s after th
 `StallReportTest` covers the order of the answer, a paused coordinator and a silent holder.
 
 These replace an expected failure that allowed 48 notices among 12 mounts. That bound was a wrong guess. It counted only one broadcast, but the watchers' fetches also cause recalls and announcements. The 12 mounts sent 193 notices before the fix, and 107 with it.
+
+On 8 otherwise idle cores, the reproduction with 500 mounts then passed (one run): every write succeeded, the last 6.2 s after the outage, and the daemons' descriptors rose from 27,734 to 30,957.
