@@ -203,7 +203,9 @@ Each is named in an entry, with its base commit.
 
 - [append-passthrough-trial.patch](patches/append-passthrough-trial.patch)
 - [assume-mount-after-incomplete-search.patch](patches/assume-mount-after-incomplete-search.patch)
+- [bounded-replacements.patch](patches/bounded-replacements.patch)
 - [buffered-overwrite-check.patch](patches/buffered-overwrite-check.patch)
+- [busy-ranks-test.patch](patches/busy-ranks-test.patch)
 - [data-plane-experiments.patch](patches/data-plane-experiments.patch)
 - [io-uring-write-parts.patch](patches/io-uring-write-parts.patch)
 - [leader-load-test.patch](patches/leader-load-test.patch)

@@ -103,3 +103,9 @@ Reading found none of the last three. One pass with stalls finds a race of that 
 - Two concurrent runs of `test_one_of_several_equal_renames_succeeds` got ENOMEM after about a minute, while the whole machine was several times slower than usual. A search of the mount tables that times out gives that error.
   The cause is not established: 56 further runs passed, with delays, with stalls on 2 cores, or beside the continuous creation of mount namespaces.
   The two failed 34 s apart, at least 55 s after their starts, and their mounts had taken up to 11 s. That fits the [known issue](../docs/known-issues.md) of a loop whose calls each stall for over 1 s, here in the search.
+
+## A test that slows the searches of other tests
+
+`test_holder_that_has_exited_during_a_restart_does_not_stop_the_mount` failed once in three full runs: the search for lock holders took over the 5 s for which a call waits. A new test of the size marker starts 128 busy processes with 2,800 descriptors each,
+and the search reads all descriptors of the machine. Beside that test, the call took 2.9 to 4.7 s in four runs. The new test is removed again ([patch](patches/busy-ranks-test.patch), on `4d1a8a36`), and `test_splice_barrier_cost.py` covers its fix.
+A real machine with that many descriptors gives the same EIO, which is a known issue now.

@@ -420,7 +420,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Writes wait for a data mover whose moves all fail](writes-wait-for-failing-moves.md)
 - [An MPI rank that polled with `sched_yield` stalled a size announcement](yielding-thread-stalls-announcement.md)
 - [Zero-copy sends had no fallback](zero-copy-without-fallback.md)
-- [A loop of `FALLOC_FL_ZERO_RANGE` deferred every ENOSPC](zero-range-defers-enospc.md)
+- [A loop of `FALLOC_FL_ZERO_RANGE` defers every ENOSPC (open)](zero-range-defers-enospc.md)
 - [ZERO_RANGE erased data and then failed on a full file system](zero-range-on-full-file-system.md)
 - [A zeroed range changed its file again after a lapse](zero-range-repeated-after-lapse.md)
 - [A large ZERO_RANGE reserved space beyond a truncation](zero-range-reserves-beyond-truncation.md)

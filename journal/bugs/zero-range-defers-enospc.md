@@ -1,4 +1,4 @@
-# A loop of `FALLOC_FL_ZERO_RANGE` deferred every ENOSPC
+# A loop of `FALLOC_FL_ZERO_RANGE` defers every ENOSPC (open)
 
 Known from a model-labelled review of that call. While another process kept calling it, a `fallocate` of 100 times the free space got its ENOSPC after 32 s.
 
@@ -6,13 +6,10 @@ Known from a model-labelled review of that call. While another process kept call
 
 Such a call reserves the space of the data that it erases, and frees as much afterwards. The leader repeated each reclamation during which it had granted such a reservation, whatever its size.
 
-## Fix
+## A fix that was undone
 
-It repeats the reclamation only if the final balance and the reservations of that time together cover the request. That costs nothing.
+`5c25d543` repeated the reclamation only if the final balance and the reservations of that time together covered the request ([patch](../patches/bounded-replacements.patch), on `becc8b62`). That gave false ENOSPC:
+`test_repeated_zero_ranges_cause_no_enospc_on_another_node` failed in one of three full runs, and then in 9 of 48 runs by itself, against 0 of 64 without the change. Probably the sum misses the reservations from before the reclamation.
+An exact bound needs each member to report the bytes that it has yet to free.
 
-Test: `ContinuousReplacementTest.SizeAboveTheFreeSpaceIsRefusedAtOnce`, which fails without the guard `replacement_bound`.
-
-## Open
-
-The sum includes the reservations whose space is free again, so a request that exceeds the free space by less than that sum still waits. The leader sees the frees of the erased extents, but not to which reservation they belong.
-An exact bound needs each member to report the bytes that it has yet to free. Expected failure: `SizeSlightlyAboveTheFreeSpaceIsRefusedAtOnce`.
+Expected failure: `ContinuousReplacementTest.SizeAboveTheFreeSpaceIsRefusedAtOnce`.

@@ -47,7 +47,7 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   if (was_admissible)
     co_await environment_.runtime.sleep_for(lacks_disks ? kReclaimRetryDelay : kMoverPollInterval);
   const uint64_t earlier_free_count = releases_.get_free_count();
-  const uint64_t earlier_replaced_bytes = reservations_.get_replaced_bytes();
+  const uint64_t earlier_replacement_count = reservations_.get_replacement_count();
   bool is_incomplete = false;
   // The flushes of the first round give the metanodes extents to free in the second.
   for (int round = 0; round < 2; ++round) {
@@ -73,11 +73,7 @@ Task<Result<proto::SpaceReclaimReply>> ReclamationService::handle_reclaim(
   const bool has_recent_frees =
       !request.creates_preallocation() && releases_.get_free_count() != earlier_free_count;
   // A member may have answered before it got a preallocation for which it will free as much.
-  const uint64_t replaced_bytes = reservations_.get_replaced_bytes() - earlier_replaced_bytes;
-  const bool has_recent_replacements =
-      replaced_bytes > 0 &&
-      (request.uses_preallocation() || !GYREFS_GUARD(replacement_bound) ||
-       clamp_balance(ledger_.compute_final_balance()) + replaced_bytes >= request.required_bytes());
+  const bool has_recent_replacements = reservations_.get_replacement_count() != earlier_replacement_count;
   // The free bytes include a disk that only the caller lacks, and the data mover has found nothing to move.
   const bool has_lasting_outage = lacks_disks && !has_recent_outage && GYREFS_GUARD(unreachable_free_space);
   reply.set_is_full(!awaits_disks && !awaits_members && !has_recent_frees && !has_recent_replacements &&

@@ -42,13 +42,9 @@ class ContinuousReplacementTest : public testing::Test {
   const uint64_t free_bytes_ = cluster_.get_process(1).run(cluster_.get_store(1).get_usage()).free_bytes;
 };
 
-TEST_F(ContinuousReplacementTest, SizeAboveTheFreeSpaceIsRefusedAtOnce) {
-  EXPECT_EQ(count_deferred_refusals(100 * free_bytes_), 0);
-}
-
 // A known issue.
-TEST_F(ContinuousReplacementTest, SizeSlightlyAboveTheFreeSpaceIsRefusedAtOnce) {
-  const uint64_t deferral_count = count_deferred_refusals(free_bytes_ + 1);
+TEST_F(ContinuousReplacementTest, SizeAboveTheFreeSpaceIsRefusedAtOnce) {
+  const uint64_t deferral_count = count_deferred_refusals(100 * free_bytes_);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deferral_count, 0), "deferral_count");
 }
 
