@@ -109,3 +109,9 @@ Reading found none of the last three. One pass with stalls finds a race of that 
 `test_holder_that_has_exited_during_a_restart_does_not_stop_the_mount` failed once in three full runs: the search for lock holders took over the 5 s for which a call waits. A new test of the size marker starts 128 busy processes with 2,800 descriptors each,
 and the search reads all descriptors of the machine. Beside that test, the call took 2.9 to 4.7 s in four runs. The new test is removed again ([patch](patches/busy-ranks-test.patch), on `4d1a8a36`), and `test_splice_barrier_cost.py` covers its fix.
 A real machine with that many descriptors gives the same EIO, which is a known issue now.
+
+## A set-up that relied on a truncation to move the role
+
+`test_replies_with_attributes_leave_no_stale_size` timed out once in its set-up, in `extend_until_unwatched`. `SharedFile` needs node-0 as the metanode, and took the role with a truncation of the empty file. Since `1b40098c`, that leaves the role
+on the metanode of the directory, which is the watcher node-1 in about one run of nine. With the directory's role forced there, the test took 30 s instead of 7 s in three runs, but passed, so this cause is probable and not proven.
+The set-up now takes the role with `fchmod`, and the forced runs take 7 s.

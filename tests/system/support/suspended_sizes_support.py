@@ -23,6 +23,8 @@ class SharedFile:
         self.writer_path, self.path = cluster.get_paths(name)[:2]
         self.writer = os.open(self.writer_path, os.O_WRONLY | os.O_CREAT, 0o755)
         os.ftruncate(self.writer, 0)
+        # This takes the metanode role, which a truncation to the current size does not.
+        os.fchmod(self.writer, 0o755)
         self.descriptor = os.open(self.path, flags)
         self.size = 0
 
