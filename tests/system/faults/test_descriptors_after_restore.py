@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
-from harness import wait_until
+from harness import open_descriptor, wait_until
 from known_issue_support import is_successful
 from lost_locks_support import Interpreter
 
@@ -21,6 +21,9 @@ def restart_servers(cluster, image_directory, copy_disk):
         copy_disk(cluster.get_disk_path(name), image_directory / name)
     for name in PROCESSES:
         cluster.start(name)
+
+
+def wait_until_readable(cluster):
     command = ["sh", "-c", 'until cat "$0"; do sleep 0.1; done', cluster.mounts[0] / "file"]
     with subprocess.Popen(command) as reader:
         try:
@@ -30,6 +33,27 @@ def restart_servers(cluster, image_directory, copy_disk):
             # Only this ends a request that the daemon never answers.
             cluster.kill("node-0")
             raise
+
+
+def save_images(cluster, image_directory):
+    """Returns once node-0 has the stamp of a term that the images lack."""
+    restart_servers(cluster, image_directory, shutil.copy)
+    wait_until_readable(cluster)
+
+    def query_lock():
+        with open_descriptor(cluster.mounts[0] / "file") as descriptor:
+            os.lockf(descriptor, os.F_TEST, 0)
+
+    # The lock server is the new incarnation of manager-0, which only a view of that term lists.
+    wait_until(lambda: is_successful(query_lock))
+
+
+def restore_images(cluster, image_directory):
+    """Returns once node-0 has rejoined. Until the end of its lease, it may answer from its cache."""
+    restart_servers(cluster, image_directory, lambda disk, image: shutil.copy(image, disk))
+    wait_until_readable(cluster)
+    wait_until(lambda: "the disks have another history" in cluster.read_logs()["node-0"])
+    wait_until_readable(cluster)
 
 
 @pytest.mark.fixed_expulsion_timeout
@@ -45,10 +69,10 @@ def test_read_only_descriptor_is_not_reopened_on_another_history(make_cluster, t
 
     with Interpreter(cluster.mounts[0]) as reader:
         reader.run_statements("file = os.open(f'{root}/file', os.O_RDONLY)")
-        restart_servers(cluster, tmp_path, shutil.copy)
+        save_images(cluster, tmp_path)
         wait_until(lambda: is_successful(overwrite_file))
         reader.run_statements("assert os.pread(file, 3, 0) == b'new'")
-        restart_servers(cluster, tmp_path, lambda disk, image: shutil.copy(image, disk))
+        restore_images(cluster, tmp_path)
         assert path.read_text() == "old"
         assert reader.get_error("os.pread(file, 3, 0)") == errno.EIO
 
@@ -69,9 +93,9 @@ def test_running_node_shows_the_size_and_modes_of_the_images(make_cluster, tmp_p
             path.chmod(0o700)
             os.utime(path, (1, 1))
 
-    restart_servers(cluster, tmp_path, shutil.copy)
+    save_images(cluster, tmp_path)
     wait_until(lambda: is_successful(change_inodes))
-    restart_servers(cluster, tmp_path, lambda disk, image: shutil.copy(image, disk))
+    restore_images(cluster, tmp_path)
     assert (root / "file").read_text() == "old"
     assert (root / "file").stat().st_size == 3
     assert [path.stat().st_mode for path in paths] == old_modes
