@@ -113,5 +113,20 @@ A real machine with that many descriptors gives the same EIO, which is a known i
 ## A set-up that relied on a truncation to move the role
 
 `test_replies_with_attributes_leave_no_stale_size` timed out once in its set-up, in `extend_until_unwatched`. `SharedFile` needs node-0 as the metanode, and took the role with a truncation of the empty file. Since `1b40098c`, that leaves the role
-on the metanode of the directory, which is the watcher node-1 in about one run of nine. With the directory's role forced there, the test took 30 s instead of 7 s in three runs, but passed, so this cause is probable and not proven.
+on the metanode of the directory, which is the watcher node-1 in about one run of nine. With the directory's role forced there, the test took 30 s instead of 7 s in three runs, but passed.
 The set-up now takes the role with `fchmod`, and the forced runs take 7 s.
+
+The timeout has since been reproduced. A metanode never finds its own link slow, so `renew_verdict` paused node-1 12 times instead of twice. Those pauses made node-1 count its own event loop as slow, which also sets the marker, but only for about a second.
+With 1.5 s between the verdict and the next file, the old set-up times out, and the new one passes.
+
+## A cached read after a restore
+
+`test_read_only_descriptor_is_not_reopened_on_another_history` read "new" after the servers had restarted on the old images. The restart took 0.4 s, so the node's lease was valid, and the node answered from its cache, without a message.
+It cannot know better, and the manual's restore stops all nodes first. Usually the read needed a block server, and so waited for the new leader. With a pause of 1.5 s and a read before the restore, both tests of the file failed in this way.
+
+They now wait until the node has rejoined on the other history. They also wait, before the changes, until the node has a view of the term that the images lack, because no stamp would show the rollback otherwise. That second race was found by reading.
+
+## A block server that exits before the power loss kills it
+
+`test_returned_writes_survive_two_power_losses` makes all disks fail, and then kills the processes. A block server exits with 1 after a failed write, and the harness reports that as an unexpected exit. The test's writer threads can hold the interpreter lock
+between the two steps. With 50 ms there, one of two runs failed. The test now accepts that exit code from a block server whose log ends with the I/O error. To kill first would let the pending syncs finish, and so tear fewer writes.

@@ -46,6 +46,11 @@ def start_on_volatile_disks(cluster, program):
             for disk in disks:
                 disk.has_lost_power = 1
             cluster.kill_all()
+            # A block server exits by itself if a write or a sync fails before the signal arrives.
+            expected_exits = {f"{name} exited with 1" for name, log in cluster.read_logs().items()
+                              if name.startswith("block-server") and log.endswith(": Input/output error\n")}
+            cluster.unexpected_exits = [text for text in cluster.unexpected_exits
+                                        if text not in expected_exits]
             # A supervisor would hold the calls of its mount until the recovery of its node.
             for pid in supervisors:
                 os.kill(pid, signal.SIGKILL)
