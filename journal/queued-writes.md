@@ -18,7 +18,7 @@ a rank's next write starts beyond the size again, so a mount has one payload in 
 
 A keyed hash in place of the comparison would need no memory for the copies. But it costs twice the processor time of `memcmp`, and the bound of 256 MiB holds 57 average regions.
 
-The daemon cannot list the waiters of a lock, so it inspects the threads that have opened the file or written to it. A thread that writes through an inherited descriptor is therefore prefetched from its second write on.
+The daemon cannot list the waiters of a lock, so it inspects the threads that have opened the file or written to it, and [derives their order](order-of-queued-writes.md). A thread that writes through an inherited descriptor is therefore prefetched from its second write on.
 
 ## Measurements
 

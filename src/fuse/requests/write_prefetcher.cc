@@ -4,6 +4,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
+#include "fuse/caller/block_time_reader.h"
+#include "runtime/linux/clocks.h"
+
 namespace gyrefs::fuse {
 namespace {
 
@@ -21,7 +24,32 @@ BlockingThreadPool::QueueId get_prefetch_queue(uint32_t user_id) {
 }
 
 bool has_queued_write(const auto& writers) {
-  return std::ranges::any_of(writers, [](const auto& entry) { return entry.second->prefetch != nullptr; });
+  return std::ranges::any_of(writers,
+                             [](const auto& entry) { return entry.second->queued_write.has_value(); });
+}
+
+using Findings = std::vector<Result<std::optional<QueuedWrite>>>;
+
+// Returns the result of find_queued_write for each of `thread_ids`. `has_backlog` is true if other writes
+// await their prefetch.
+Result<Findings> find_queued_writes(InodeId inode, const std::vector<uint32_t>& thread_ids, bool has_backlog,
+                                    const CallerThread& observer) {
+  const auto get_thread = [&](size_t index) {
+    return observer.get_other_thread(thread_ids[index], IdNamespace::kDaemon);
+  };
+  Findings findings;
+  std::vector<size_t> write_indices;
+  for (size_t index = 0; index < thread_ids.size(); ++index) {
+    findings.push_back(find_queued_write(get_thread(index), inode));
+    if (findings.back().ok() && findings.back()->has_value()) write_indices.push_back(index);
+  }
+  if (write_indices.size() < 2 && !has_backlog) return findings;
+  BlockTimeReader reader;
+  for (const size_t index : write_indices) {
+    TimePoint& block_time = findings[index]->value().block_time;
+    block_time = std::min(block_time, reader.read_block_time(get_thread(index)).value_or(block_time));
+  }
+  return findings;
 }
 
 }  // namespace
@@ -31,7 +59,7 @@ Result<std::optional<QueuedWrite>> find_queued_write(const CallerThread& thread,
   const std::optional<Submission> submission =
       call ? decode_system_call(translate_i386_call(thread, *call), Direction::kWrite) : std::nullopt;
   if (!submission || !submission->descriptor || (submission->flags & RWF_APPEND) != 0) return std::nullopt;
-  QueuedWrite write{.offset = submission->offset};
+  QueuedWrite write{.offset = submission->offset, .block_time = get_boot_time()};
   ASSIGN_OR_RETURN(write.buffers, read_buffer_list(thread, *submission));
   for (const iovec& buffer : write.buffers) write.size += buffer.iov_len;
   if (write.size < WritePrefetcher::kMinWriteSize || write.size > WritePrefetcher::kMaxWriteSize)
@@ -90,7 +118,7 @@ Task<Status> WritePrefetcher::run_write(const Request& request, fs::FileHandle f
   }
   const absl::Cleanup end_write = [&] {
     writer->has_request = false;
-    writer->prefetch.reset();
+    writer->drop_queued_write();
     writer->last_write_time = writer->idle_start_time = environment_.runtime.get_time();
     writer->inspection_time = writer->last_write_time + kMinInspectionDelay;
     if (!may_extend) return;
@@ -120,35 +148,32 @@ Task<> WritePrefetcher::search_writers(InodeId inode, std::shared_ptr<FileState>
     std::map<uint32_t, std::vector<std::shared_ptr<Writer>>> due_writers;
     TimePoint next_time = runtime.get_time() + kMaxInspectionDelay;
     for (const auto& [thread_id, writer] : state->writers) {
-      if (writer->has_request || writer->prefetch != nullptr) continue;
+      if (writer->has_request || writer->queued_write) continue;
       if (writer->inspection_time <= runtime.get_time()) due_writers[writer->user_id].push_back(writer);
       next_time = std::min(next_time, writer->inspection_time);
     }
-    for (auto& [user_id, writers] : due_writers) co_await inspect_writers(inode, std::move(writers));
+    for (auto& [user_id, writers] : due_writers) co_await inspect_writers(inode, state, std::move(writers));
     std::erase_if(state->writers,
                   [](const auto& entry) { return entry.second->inspection_time == TimePoint::max(); });
     if (due_writers.empty()) co_await state->extension_started.wait_until(next_time);
   }
   for (const auto& [thread_id, writer] : state->writers) {
-    if (!writer->has_request) writer->prefetch.reset();
+    if (!writer->has_request) writer->drop_queued_write();
   }
   state->has_search_task = false;
 }
 
 // `writers` belong to one user. One that cannot be inspected gets the inspection_time TimePoint::max().
-Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers) {
-  using Findings = std::vector<Result<std::optional<QueuedWrite>>>;
+Task<> WritePrefetcher::inspect_writers(InodeId inode, std::shared_ptr<FileState> state,
+                                        std::vector<std::shared_ptr<Writer>> writers) {
   Runtime& runtime = environment_.runtime;
   std::ranges::sort(writers, {}, &Writer::last_write_time);
   std::vector<uint32_t> thread_ids;
   thread_ids.reserve(writers.size());
   for (const auto& writer : writers) thread_ids.push_back(writer->thread_id);
-  const auto find_writes = [inode, thread_ids](const CallerThread& observer) -> Result<Findings> {
-    Findings findings;
-    for (const uint32_t thread_id : thread_ids)
-      findings.push_back(
-          find_queued_write(observer.get_other_thread(thread_id, IdNamespace::kDaemon), inode));
-    return findings;
+  const auto find_writes = [inode, thread_ids,
+                            has_backlog = state->has_dispatch_task](const CallerThread& observer) {
+    return find_queued_writes(inode, thread_ids, has_backlog, observer);
   };
   const TimePoint start_time = runtime.get_time();
   const Findings findings = (co_await calls_.inspect_thread(get_prefetch_queue(writers[0]->user_id), 0,
@@ -165,16 +190,44 @@ Task<> WritePrefetcher::inspect_writers(InodeId inode, std::vector<std::shared_p
     if (!write || write->offset == writer.last_offset ||
         write->size > environment_.config.write_prefetch_size)
       continue;
-    writer.prefetch = std::make_unique<TaskGroup>(&tasks_);
-    writer.prefetch->spawn(prefetch_write(writer, *write));
+    writer.queued_write = write;
+    if (!std::exchange(state->has_dispatch_task, true)) tasks_.spawn(dispatch_prefetches(state));
   }
 }
 
-Task<> WritePrefetcher::prefetch_write(Writer& writer, QueuedWrite write) {
+std::vector<std::shared_ptr<WritePrefetcher::Writer>> WritePrefetcher::list_queued_writers(
+    const FileState& state) {
+  std::vector<std::shared_ptr<Writer>> writers;
+  for (const auto& [thread_id, writer] : state.writers) {
+    if (writer->awaits_prefetch()) writers.push_back(writer);
+  }
+  std::ranges::sort(writers, {}, [](const auto& writer) { return writer->queued_write->block_time; });
+  return writers;
+}
+
+// In any other order, the holder of the inode lock would wait for its payload, while the copies of later
+// writes exhaust memory_.
+Task<> WritePrefetcher::dispatch_prefetches(std::shared_ptr<FileState> state) {
+  while (std::ranges::any_of(state->writers,
+                             [](const auto& entry) { return entry.second->awaits_prefetch(); })) {
+    Semaphore::Permit transfer = co_await transfers_.acquire();
+    const std::vector<std::shared_ptr<Writer>> writers = list_queued_writers(*state);
+    if (writers.empty()) break;
+    Writer& writer = *writers[0];
+    const uint64_t size = writer.queued_write->size;
+    Semaphore::Permit memory = co_await memory_.acquire(size);
+    if (!writer.awaits_prefetch() || writer.queued_write->size != size) continue;
+    writer.prefetch = std::make_unique<TaskGroup>(&tasks_);
+    writer.prefetch->spawn(
+        prefetch_write(writer, *writer.queued_write, std::move(memory), std::move(transfer)));
+  }
+  state->has_dispatch_task = false;
+}
+
+Task<> WritePrefetcher::prefetch_write(Writer& writer, QueuedWrite write,
+                                       [[maybe_unused]] Semaphore::Permit memory,
+                                       Semaphore::Permit transfer) {
   Runtime& runtime = environment_.runtime;
-  const Semaphore::Permit memory = co_await memory_.acquire(write.size);
-  Semaphore::Permit transfer = co_await transfers_.acquire();
-  if (writer.has_request) co_return;
   const auto copy_data = [write](const CallerThread& thread) -> Result<Buffer> {
     const Buffer data = Buffer::allocate(write.size);
     ASSIGN_OR_RETURN(const size_t size, thread.read_memory(write.buffers, {data.data(), data.size()}));

@@ -12,6 +12,8 @@ struct QueuedWrite {
   uint64_t offset = 0;
   uint64_t size = 0;
   std::vector<iovec> buffers;
+  // The kernel grants the inode lock in the order of these times of get_boot_time.
+  TimePoint block_time;
 };
 
 // Returns the positional write to `inode` in which `thread` is blocked, if any. Blocks like CallerThread.
@@ -40,6 +42,12 @@ class WritePrefetcher {
 
  private:
   struct Writer {
+    bool awaits_prefetch() const { return queued_write && !has_request && prefetch == nullptr; }
+    void drop_queued_write() {
+      queued_write.reset();
+      prefetch.reset();
+    }
+
     uint32_t thread_id = 0;
     uint32_t user_id = 0;
     uint64_t file_number = 0;
@@ -52,7 +60,8 @@ class WritePrefetcher {
     // that.
     TimePoint idle_start_time = TimePoint::min();
     TimePoint inspection_time = TimePoint::min();
-    // Runs prefetch_write, until the end of the thread's next write.
+    // Both last until the end of the thread's next write. `prefetch` runs prefetch_write for `queued_write`.
+    std::optional<QueuedWrite> queued_write;
     std::unique_ptr<TaskGroup> prefetch;
   };
   struct FileState {
@@ -62,12 +71,18 @@ class WritePrefetcher {
     TimePoint extension_end_time = TimePoint::min();
     Condition extension_started;
     bool has_search_task = false;
+    bool has_dispatch_task = false;
   };
 
   void begin_burst(FileState& state) const;
   Task<> search_writers(InodeId inode, std::shared_ptr<FileState> state);
-  Task<> inspect_writers(InodeId inode, std::vector<std::shared_ptr<Writer>> writers);
-  Task<> prefetch_write(Writer& writer, QueuedWrite write);
+  Task<> inspect_writers(InodeId inode, std::shared_ptr<FileState> state,
+                         std::vector<std::shared_ptr<Writer>> writers);
+  // Returns the writers that await a prefetch, in the order of the inode lock.
+  static std::vector<std::shared_ptr<Writer>> list_queued_writers(const FileState& state);
+  Task<> dispatch_prefetches(std::shared_ptr<FileState> state);
+  Task<> prefetch_write(Writer& writer, QueuedWrite write, Semaphore::Permit memory,
+                        Semaphore::Permit transfer);
 
   Environment environment_;
   fs::Node& node_;
