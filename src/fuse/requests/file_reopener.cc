@@ -26,6 +26,22 @@ std::optional<uint64_t> find_file_number(const Request& request) {
   return std::nullopt;
 }
 
+// Returns the source of a LINK or the target directory of a RENAME, or else 0. The target of a copy has a
+// handle.
+NodeId find_second_node_id(const Request& request) {
+  if (request.has_opcode(FUSE_LINK)) return request.get_argument<fuse_link_in>().oldnodeid;
+  return request.has_opcode(FUSE_RENAME, FUSE_RENAME2) ? request.get_argument<fuse_rename_in>().newdir : 0;
+}
+
+// After ESTALE, the kernel looks up the path again. Reads and writes get the EIO of their handle instead.
+bool is_stale(const Request& request, const NodeReference& second_node) {
+  if (second_node != nullptr && second_node->is_of_other_history) return true;
+  return request.node->is_of_other_history &&
+         (S_ISDIR(request.node->attributes.mode) ||
+          request.has_opcode(FUSE_OPEN, FUSE_GETATTR, FUSE_SETATTR, FUSE_READLINK, FUSE_GETXATTR,
+                             FUSE_LISTXATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR));
+}
+
 Task<Status> fail_after_interrupt(Event& cancellation) {
   co_await cancellation.wait();
   co_return make_error(EINTR);
@@ -69,7 +85,7 @@ void FileReopener::fail_files_of_other_history() {
   const uint64_t change_count = context_.node.get_history_change_count();
   if (std::exchange(history_change_count_, change_count) == change_count) return;
   incarnation_ = kNoIncarnation;
-  context_.entries.retire_nodes();
+  context_.entries.get_directories().retire_nodes_of_other_history();
   // The numbers of incarnations can recur too.
   for (const auto& entry : context_.files.get_files()) {
     OpenFileTable::OpenFile& file = *context_.files.find_file(entry.first);
@@ -108,17 +124,25 @@ Task<bool> FileReopener::wait_for_refresh(const Request& request, TimePoint dead
 
 Task<Status> FileReopener::admit_request(const Request& request) {
   CO_RETURN_IF_ERROR(co_await context_.lock_holders.admit_request(request));
-  fail_files_of_other_history();
-  // The kernel then looks up the path again. Reads and writes get the EIO of their handle.
-  if (request.node->is_of_other_history &&
-      request.has_opcode(FUSE_OPEN, FUSE_GETATTR, FUSE_SETATTR, FUSE_READLINK, FUSE_GETXATTR, FUSE_LISTXATTR,
-                         FUSE_SETXATTR, FUSE_REMOVEXATTR)) {
-    co_return make_error(ESTALE);
-  }
-  if (co_await wait_for_refresh(request,
-                                request.cancellation != nullptr ? TimePoint::max() : request.deadline))
-    co_return Status();
-  co_return make_error(EIO, "the file was not refreshed in time after a lapse or an expulsion");
+  const NodeReference second_node = context_.entries.find_node(find_second_node_id(request));
+  const auto has_unverified_inode = [&] {
+    return request.node->has_unverified_inode ||
+           (second_node != nullptr && second_node->has_unverified_inode);
+  };
+  // The history can change during each of these waits.
+  do {
+    fail_files_of_other_history();
+    if (is_stale(request, second_node)) co_return make_error(ESTALE);
+    if (has_unverified_inode()) {
+      DirectoryTracker& directories = context_.entries.get_directories();
+      CO_RETURN_IF_ERROR(co_await directories.verify_inode(request.node, request.deadline));
+      CO_RETURN_IF_ERROR(co_await directories.verify_inode(second_node, request.deadline));
+    }
+    if (!co_await wait_for_refresh(request,
+                                   request.cancellation != nullptr ? TimePoint::max() : request.deadline))
+      co_return make_error(EIO, "the file was not refreshed in time after a lapse or an expulsion");
+  } while (has_unverified_inode() || is_stale(request, second_node));
+  co_return Status();
 }
 
 Task<Status> FileReopener::admit_lock_wait(Request& request) {

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from fault_support import SHORT_LEASE
-from harness import open_descriptor, wait_until
+from harness import open_descriptor, run_gyrefs, wait_until
 from known_issue_support import is_successful
 from lost_locks_support import Interpreter
 
@@ -99,3 +99,47 @@ def test_running_node_shows_the_size_and_modes_of_the_images(make_cluster, tmp_p
     assert (root / "file").read_text() == "old"
     assert (root / "file").stat().st_size == 3
     assert [path.stat().st_mode for path in paths] == old_modes
+
+
+@pytest.fixture
+def imaged_cluster(make_cluster, tmp_path):
+    """Returns a cluster with disk images in `tmp_path`. Its next inode numbers recur after restore_images."""
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, disk_size="64MiB",
+                           lease_duration=SHORT_LEASE)
+    (cluster.mounts[0] / "file").write_text("old")
+    (cluster.mounts[0] / "kept" / "child").mkdir(parents=True)
+    save_images(cluster, tmp_path)
+    # The restore also costs one incarnation, from which the inode numbers derive.
+    run_gyrefs("node", "expel", cluster.config_path, "node-0")
+    wait_until(lambda: is_successful(os.utime, cluster.mounts[0]))
+    return cluster
+
+
+@pytest.mark.fixed_expulsion_timeout
+def test_descriptor_of_another_history_affects_no_file_with_its_inode_number(imaged_cluster, tmp_path):
+    path = imaged_cluster.mounts[0] / "new"
+    with Interpreter(path.parent) as process:
+        process.run_statements("file = os.open(root, os.O_TMPFILE | os.O_RDWR)", "os.fchmod(file, 0o777)")
+        restore_images(imaged_cluster, tmp_path)
+        path.touch(0o600)
+        # With src_dir_fd, Python calls linkat, which follows the link in /proc.
+        error = process.get_error("os.link(f'/proc/self/fd/{file}', f'{root}/link', src_dir_fd=file)")
+        assert (error, path.stat().st_nlink, path.stat().st_mode & 0o777) == (errno.ESTALE, 1, 0o600)
+
+
+@pytest.mark.fixed_expulsion_timeout
+@pytest.mark.parametrize("is_directory", [True, False], ids=["directory", "file"])
+def test_working_directory_of_another_history_is_stale(imaged_cluster, tmp_path, is_directory):
+    root = imaged_cluster.mounts[0]
+    (root / "lost" / "child").mkdir(parents=True)
+    with (Interpreter(root, cwd=root / "lost") as lost, Interpreter(root, cwd=root / "lost/child") as child,
+          Interpreter(root, cwd=root / "kept/child") as kept):
+        for process in (lost, child, kept):
+            process.run_statements("os.stat('.')")
+        restore_images(imaged_cluster, tmp_path)
+        (root / "new" / "child").mkdir(parents=True) if is_directory else (root / "new").write_text("new")
+        for process in (lost, child):
+            for statement in ("os.mkdir('output')", "os.rename(f'{root}/file', 'output')", "os.listdir()"):
+                assert process.get_error(statement) == errno.ESTALE
+        kept.run_statements("os.mkdir('output')")
+        assert list(root.rglob("output")) == [root / "kept/child/output"]
