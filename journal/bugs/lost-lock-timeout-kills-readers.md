@@ -24,7 +24,28 @@ A record of the processes that share the description at the grant would need a s
 
 A write without the lock is worse than a terminated reader, so both are undone.
 
-The second test also found that gap with a live requester, as in 0.5.0: if it calls `flock` itself, detaches a worker below a subreaper and opens the file again, that worker is spared. Counting every younger process would terminate the readers again.
+The second test also found that gap with a live requester, as in 0.5.0: if it calls `flock` itself, detaches a worker below a subreaper and opens the file again, that worker was spared. Counting every younger process would terminate the readers again.
+
+## A requester with another description
+
+The search assumed that the requester's descriptors still have the locked description. The running daemon sees when that becomes doubtful, because each open and each close sends a request with its thread.
+It now sets a bit in the holder's record if the requester's process opens the file a second time, before or after the grant, or closes one of its descriptors after the grant. With that bit, no process is excluded.
+Unlike the two attempts, this rule only adds holders, so it cannot cause a write without the lock.
+
+The bit is the highest of `open_age_milliseconds`, which release 0.5.0 leaves 0. **Cost:** one system call for each open and close of an open file while the mount has locks, and one for each holder of that file if the caller is not a main thread.
+After a restart, the readers of a file whose requester has opened it twice are terminated again.
+
+All four cases of `test_orphan_with_the_lock_of_a_requester_that_has_another_description_is_terminated` fail with the binary of `0cf21e9c`.
+
+## What no record can decide
+
+A dead mount reports no close. So if a process has two descriptions when the daemon dies, and one at the first search, no record shows which is left. The bit covers that if the requester has opened both.
+If it has inherited the second one, the orphan is still spared: `test_orphan_is_terminated_after_its_requester_has_closed_the_lock_on_the_dead_mount` is an expected failure.
+
+The same argument applies to each rule that would spare the reader of `exec 9>lock; flock 9`: it would open this gap for shells, which now have none. So that reader is still terminated.
+
+An exact rule needs a reference to the description that survives the daemon, and does not delay its RELEASE. An epoll instance is one, and `kcmp` with `KCMP_EPOLL_TFD` compares a descriptor with it.
+That needs a copy of the caller's descriptor for each lock, and a process that keeps the instance after the daemon and its supervisor have exited. It was not built.
 
 ## Tests
 

@@ -274,7 +274,7 @@ Ownership classify_user_of_dead_mount(const ProcessTree& tree, const FileUser& u
                                       const SearchedLock& lock) {
   const ProcessIdentity process = user.process.identity;
   if (locker == &user) return Ownership::kCertain;
-  if (locker == nullptr || locker->has_mapping)
+  if (locker == nullptr || locker->has_mapping || lock.holder.may_have_other_description != 0)
     return lock.bystanders.contains(process) ? Ownership::kNone : Ownership::kPossible;
   const Ownership ownership = classify_user(user, [&](ThreadDescriptor descriptor) {
     return shares_description(descriptor, locker->descriptors, lock.holder.file);

@@ -18,7 +18,10 @@ struct LockHolder {
   // 1 for a POSIX lock. Any process with a descriptor or a mapping of the file may share another lock.
   uint32_t is_process_lock = 0;
   // The time from that open to grant_time.
-  uint32_t open_age_milliseconds = 0;
+  uint32_t open_age_milliseconds : 31 = 0;
+  // 1 if the requester has opened the file a second time, or has closed it since the grant. Its descriptors
+  // then need not have the open file description of the lock.
+  uint32_t may_have_other_description : 1 = 0;
 };
 
 }  // namespace gyrefs::fuse

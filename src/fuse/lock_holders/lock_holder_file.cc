@@ -109,6 +109,11 @@ Result<size_t> LockHolderFile::add_holder(const LockHolder& holder) {
   return slot_index;
 }
 
+// The slot exists, so this write needs no space.
+void LockHolderFile::update_holder(size_t slot_index, const LockHolder& holder) {
+  write_slot(slot_index, holder).IgnoreError();
+}
+
 // A slot that is not cleared stops the next daemon only while a process has its file open.
 void LockHolderFile::remove_holder(size_t slot_index) {
   free_slot_indexes_.push_back(slot_index);

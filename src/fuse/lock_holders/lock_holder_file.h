@@ -23,6 +23,7 @@ class LockHolderFile {
   void take_previous_holders(const std::function<bool(const LockHolder&)>& adopt);
   // Returns the slot index.
   Result<size_t> add_holder(const LockHolder& holder);
+  void update_holder(size_t slot_index, const LockHolder& holder);
   void remove_holder(size_t slot_index);
 
  private:

@@ -3,7 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include "base/guard.h"
 #include "fuse/channel/query.h"
@@ -19,6 +21,11 @@ uint64_t parse_device_number(const std::string& text) {
   if (!absl::SimpleAtoi(parts.first, &major_number) || !absl::SimpleAtoi(parts.second, &minor_number))
     return 0;
   return makedev(major_number, minor_number);
+}
+
+// The signal 0 has no effect.
+bool is_thread_of_process(uint32_t thread_id, uint32_t process_id) {
+  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0 || errno == EPERM;
 }
 
 // A holder needs these to release its lock. A failed LOOKUP would also detach the mounts below its entry.
@@ -77,10 +84,18 @@ Status LockHolderTable::add_holder(const Request& request, const std::shared_ptr
                     .is_process_lock = owner->scope == LockScope::kProcess ? 1U : 0U};
   const OpenFileTable::OpenFile* const file = files_.find_file(request.get_argument<fuse_lk_in>().fh);
   if (file != nullptr && holder.is_process_lock == 0 &&
-      (holder.grant_time - file->open_time) / 1ms <= UINT32_MAX) {
+      (holder.grant_time - file->open_time) / 1ms <= INT32_MAX) {
     holder.opener_id = file->opener_id;
     holder.open_age_milliseconds = (holder.grant_time - file->open_time) / 1ms;
   }
+  const auto is_second_open = [&](uint64_t number) {
+    const OpenFileTable::OpenFile* const other = files_.find_file(number);
+    return other != file && other->opener_id != 0 &&
+           (other->opener_id == request.header.pid || other->opener_id == holder.process_id ||
+            other->opener_id == holder.opener_id);
+  };
+  if (holder.is_process_lock == 0 && std::ranges::any_of(files_.list_files(request.inode), is_second_open))
+    holder.may_have_other_description = 1;
   const Result<size_t> slot_index = file_.add_holder(holder);
   if (!slot_index.ok()) {
     return calls_.refuse_call(request, ENOLCK,
@@ -90,6 +105,26 @@ Status LockHolderTable::add_holder(const Request& request, const std::shared_ptr
   owner->incarnations = {node_.get_incarnation()};
   entries_[owner->id] = {holder, *slot_index, owner, lock};
   return {};
+}
+
+void LockHolderTable::record_descriptor_change(const Request& request, InodeId inode) {
+  const LockOwnerTable* const owners = entries_.empty() ? nullptr : files_.find_lock_owners(inode);
+  if (owners == nullptr) return;
+  const uint32_t thread_id = request.header.pid;
+  // This saves a system call for each holder of a shared lock.
+  const bool is_main_thread = is_thread_of_process(thread_id, thread_id);
+  for (const uint64_t owner_id : owners->list_owner_ids()) {
+    const auto position = entries_.find(owner_id);
+    if (position == entries_.end()) continue;
+    Entry& entry = position->second;
+    LockHolder& holder = entry.holder;
+    if (holder.is_process_lock != 0 || holder.may_have_other_description != 0 ||
+        !(is_main_thread ? thread_id == holder.process_id
+                         : is_thread_of_process(thread_id, holder.process_id)))
+      continue;
+    holder.may_have_other_description = 1;
+    if (entry.slot_index) file_.update_holder(*entry.slot_index, holder);
+  }
 }
 
 void LockHolderTable::remove_holder(uint64_t owner_id) {

@@ -25,6 +25,9 @@ class LockHolderTable {
   // next daemon would not know of it.
   Status add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner,
                     const token::FileLock& lock);
+  // Precedes the reply to `request`, which opens or closes `inode`. Sets
+  // LockHolder::may_have_other_description for the locks that its process has requested on that inode.
+  void record_descriptor_change(const Request& request, InodeId inode);
   // For the owner's last unlock or its close, also if that fails.
   void remove_holder(uint64_t owner_id);
   // For an expulsion. Each of `incarnations` may have inherited the locks.

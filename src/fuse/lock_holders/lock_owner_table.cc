@@ -69,6 +69,13 @@ std::vector<LockOwner> LockOwnerTable::remove_file(uint64_t number) {
   return file_owners;
 }
 
+std::vector<uint64_t> LockOwnerTable::list_owner_ids() const {
+  std::vector<uint64_t> ids;
+  ids.reserve(owners_.size());
+  for (const auto& [key, owner] : owners_) ids.push_back(owner->id);
+  return ids;
+}
+
 bool LockOwnerTable::may_have_locks(uint64_t number) const {
   return std::ranges::any_of(owners_, [&](const auto& entry) {
     const LockOwner& owner = *entry.second;

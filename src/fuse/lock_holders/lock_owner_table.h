@@ -67,6 +67,7 @@ class LockOwnerTable {
   std::vector<LockOwner> list_file_owners(uint64_t number) const;
   // Returns and removes them.
   std::vector<LockOwner> remove_file(uint64_t number);
+  std::vector<uint64_t> list_owner_ids() const;
   // Returns true if the user of the file `number` may rely on a lock. An fcntl lock covers all descriptors of
   // its process.
   bool may_have_locks(uint64_t number) const;

@@ -14,7 +14,8 @@ import pytest
 from harness import find_agent_launcher_of, open_descriptor, run_gyrefs, wait_until
 from known_issue_support import is_successful
 from lost_locks_support import (HIDE_STATEMENT, LOCK_STATEMENTS, MAP_STATEMENT, MKDIR_STATEMENT,
-                                OPEN_STATEMENT, Interpreter, drop_locks_of_first_node, find_holder_file)
+                                OPEN_STATEMENT, Interpreter, drop_locks_of_first_node, find_holder_file,
+                                is_detached_worker_terminated)
 
 TIMEOUT_SECONDS = 2
 INHERITED_LOCK_STATEMENT = "subprocess.check_call(['flock', str(lock)], pass_fds=[lock])"
@@ -23,6 +24,9 @@ PRIVATE_TABLE_STATEMENT = (
     "import ctypes, signal, threading; CLONE_FILES = 0x400; is_private = threading.Event(); "
     "threading.Thread(target=lambda: [ctypes.CDLL(None).unshare(CLONE_FILES), is_private.set(), "
     "signal.pause()], daemon=True).start(); is_private.wait(); os.close(lock)")
+REOPEN_STATEMENT = "os.open(f'{root}/lock', os.O_RDONLY)"
+THREAD_CLOSE_STATEMENT = ("import threading; thread = threading.Thread(target=os.close, args=[lock]); "
+                          "thread.start(); thread.join()")
 # The first child prints the id of its own child. Neither has the locked descriptor.
 START_DESCENDANTS_STATEMENT = (
     "child = subprocess.Popen(['sh', '-c', 'sleep 600 & echo $!; wait'], stdout=subprocess.PIPE, "
@@ -139,6 +143,14 @@ def test_orphan_with_the_lock_of_an_opener_that_has_reopened_the_file_is_termina
         drop_locks_of_first_node(cluster, "kill")
         wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
         assert has_exited(pidfd)
+
+
+@pytest.mark.parametrize("arguments", [
+    ("pass", f"os.close(lock); {REOPEN_STATEMENT}", "pass"), ("pass", REOPEN_STATEMENT, "os.close(lock)"),
+    (REOPEN_STATEMENT, "pass", "os.close(lock)"), ("pass", THREAD_CLOSE_STATEMENT, "pass", True)],
+    ids=["reopen", "late_close", "early_open", "inherited"])
+def test_orphan_with_the_lock_of_a_requester_that_has_another_description_is_terminated(cluster, arguments):
+    assert is_detached_worker_terminated(cluster, *arguments)
 
 
 def test_holders_of_many_shared_locks_are_terminated(cluster):

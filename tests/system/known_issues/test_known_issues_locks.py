@@ -10,7 +10,8 @@ import pytest
 from harness import MIB, open_descriptor, wait_until
 from known_issue_support import is_successful, mark_known_issue
 from lock_owners_support import close_descriptor_of_waiter, is_byte_locked, start_second_waiter
-from lost_locks_support import OPEN_STATEMENT, Interpreter, drop_locks_of_first_node
+from lost_locks_support import (LOCK_STATEMENTS, OPEN_STATEMENT, Interpreter, drop_locks_of_first_node,
+                                is_detached_worker_terminated)
 from system_calls import get_cached_size
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_CREAT
@@ -98,3 +99,19 @@ def test_timeout_of_an_inherited_lock_terminates_no_reader_after_a_restart(make_
         # The mount serves again once every signalled process has exited.
         wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
     assert reader.process.returncode == 0
+
+
+@mark_known_issue("a dead mount reports no close, so the inherited description stands for the lock",
+                  strict=True)
+def test_orphan_is_terminated_after_its_requester_has_closed_the_lock_on_the_dead_mount(make_cluster):
+    cluster = make_cluster(nodes=1, block_servers=3, managers=1, lost_lock_timeout="2s")
+    assert is_detached_worker_terminated(cluster, "pass", "pass", "os.close(lock)", inherits_file=True)
+
+
+@mark_known_issue("no request links the lock to the job's other mount", strict=True)
+def test_job_with_a_lost_lock_does_not_write_through_another_mount(make_cluster):
+    cluster = make_cluster(nodes=3, block_servers=3, managers=1, lost_lock_timeout="0s")
+    with Interpreter(cluster.mounts[0]) as holder:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        drop_locks_of_first_node(cluster, "expulsion")
+        assert holder.get_error(f"os.mkdir('{cluster.mounts[2]}/directory')") != 0

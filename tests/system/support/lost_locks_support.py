@@ -4,6 +4,8 @@ import contextlib
 import fcntl
 import json
 import os
+import select
+import signal
 import subprocess
 import sys
 import time
@@ -138,6 +140,29 @@ def drop_locks_of_first_node(cluster, fault):
     else:
         cluster.kill("node-0") if fault == "kill" else cluster.terminate("node-0")
         cluster.start("node-0")
+
+
+def is_detached_worker_terminated(cluster, before_lock, before_kill, after_kill, inherits_file=False):
+    """A process locks a file, passes the lock to an orphan, and runs the three statements.
+
+    Returns whether the orphan has exited when the mount serves calls again after a restart of the daemon.
+    """
+    prefix = ["sh", "-c", 'exec 8>>"$0"; "$@"; exit', cluster.mounts[0] / "lock"] if inherits_file else []
+    with Interpreter(cluster.mounts[0], prefix) as requester, contextlib.ExitStack() as stack:
+        requester.run_statements(OPEN_STATEMENT, before_lock, LOCK_STATEMENTS["flock"])
+        # The test process is a subreaper, and so the parent of the orphan.
+        worker_id = requester.get_error("subprocess.call('sleep 600 >/dev/null & echo $!', shell=True, "
+                                        "pass_fds=[lock])")
+        requester.process.stdout.readline()
+        pidfd = os.pidfd_open(worker_id)
+        stack.callback(os.close, pidfd)
+        stack.callback(is_successful, signal.pidfd_send_signal, pidfd, signal.SIGKILL)
+        requester.run_statements(before_kill)
+        cluster.kill("node-0")
+        requester.get_error(after_kill)
+        cluster.start("node-0")
+        wait_until(lambda: is_successful(os.mkdir, cluster.mounts[0] / "directory"))
+        return bool(select.select([pidfd], [], [], 0)[0])
 
 
 @contextlib.contextmanager

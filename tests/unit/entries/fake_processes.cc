@@ -70,4 +70,6 @@ Result<size_t> LockHolderFile::add_holder(const LockHolder&) { return slot_count
 
 void LockHolderFile::remove_holder(size_t) {}
 
+void LockHolderFile::update_holder(size_t, const LockHolder&) {}
+
 }  // namespace gyrefs::fuse
