@@ -19,7 +19,7 @@ from scale.sampler import Sampler
 
 # The holder of a role is determined this long before its fault, so its successor does not fail too.
 ROLE_LOOKUP_SECONDS = 4
-FAULT_SYNTAX = re.compile(r"(\d+):([1-9]\d*|metanode|leader):(?:kill|pause=([1-9]\d*))")
+FAULT_SYNTAX = re.compile(r"(\d+):([1-9]\d*|metanode|leader):(kill|stop|pause=([1-9]\d*))")
 
 
 @dataclass
@@ -27,15 +27,16 @@ class Fault:
     start_seconds: int
     # The index of a machine, `metanode` or `leader`.
     target: str
-    # 0 kills all daemons of the machine. Otherwise its mount daemon is paused.
+    # `kill` and `stop` signal all daemons of the machine, and `pause=SECONDS` its mount daemon.
+    action: str
     pause_seconds: int
 
 
 def parse_fault(text: str) -> Fault:
-    """`text` is SECONDS:TARGET:kill or SECONDS:TARGET:pause=SECONDS."""
+    """`text` is SECONDS:TARGET:ACTION."""
     if not (match := FAULT_SYNTAX.fullmatch(text)):
         raise ValueError(text)
-    return Fault(int(match[1]), match[2], int(match[3] or 0))
+    return Fault(int(match[1]), match[2], match[3], int(match[4] or 0))
 
 
 def sleep_until(unix_time: float) -> None:
@@ -79,6 +80,11 @@ class FaultInjector:
             time.sleep(fault.pause_seconds)
             self.record_event(f"resume after {fault.pause_seconds} s")
             os.kill(process_id, signal.SIGCONT)
+        elif fault.action == "stop":
+            # As after the loss of a machine, the peers get neither a reply nor a reset.
+            self.record_event(f"stop {fault.target}")
+            for process_id in self.machine.find_daemons().values():
+                os.kill(process_id, signal.SIGSTOP)
         else:
             self.record_event(f"kill {fault.target}")
             self.machine.kill_daemons()

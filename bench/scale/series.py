@@ -62,7 +62,7 @@ def parse_forecast_options(words: list[str]) -> tuple[argparse.Namespace, list[s
     parser.add_argument("--fault", type=parse_fault, action="append", default=[],
                         metavar="SECONDS:TARGET:ACTION",
                         help="in the checkpoint; TARGET is an index above 0, metanode or leader; ACTION is "
-                        "kill (all daemons of the machine) or pause=SECONDS (its mount daemon)")
+                        "kill or stop (all daemons of the machine), or pause=SECONDS (its mount daemon)")
     return parser.parse_known_args(words)
 
 

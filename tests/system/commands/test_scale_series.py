@@ -119,6 +119,17 @@ def test_invalid_fault_is_rejected(text):
         faults.parse_fault(text)
 
 
+def test_stop_fault_signals_every_daemon_of_its_machine(monkeypatch):
+    signals = []
+    monkeypatch.setattr(faults.os, "kill", lambda *arguments: signals.append(arguments))
+    machine = SimpleNamespace(index=3, find_daemons=lambda: {"node": 11, "manager": 12})
+    record = make_record("a", [])
+    injector = faults.FaultInjector(machine, SimpleNamespace(samples=[]), record, Path())
+    injector.inject_fault(faults.parse_fault("5:3:stop"))
+    assert signals == [(11, faults.signal.SIGSTOP), (12, faults.signal.SIGSTOP)]
+    assert [description for _, description in record.events] == ["stop 3"]
+
+
 def test_report_shows_the_phases_of_an_append_at_the_busiest_metanode():
     def make_histogram(name, count, seconds):
         return {f"node.{name}_latency_seconds_count": count, f"node.{name}_latency_seconds_sum": seconds}
