@@ -15,12 +15,25 @@ such a disk receives up to seven times the mean share, and every stripe with it 
 
 0.5.0 probably showed the same on such a cluster: its rate fell from 9 GB/s to 0 while it filled, and writes waited for up to 52 s before their ENOSPC.
 
-## Options, none built
+## A lower limit, which failed in the model
+
+The [fluid model](../late-collapse.md#the-controller) of 700 machines ran with a cap on `c`, the present gains, and appends of 50 ms. The figures are the seconds until 90% of the machines, and all of them, have finished.
+
+| Final fill | `c` = 18, as now | 6 | 3 | 1 | 0.5 |
+|---|---|---|---|---|---|
+| 53% | 52, 62 | 52, 62 | 52, 62 | 60, 69 | 70, 84 |
+| 77%, as with 3 TB | 75, 89 | 78, 91 | 89, 112 | 103, 119 | 111, 128 |
+| 89% | 99, 121 | 112, 128 | 118, 147 | 130, 146 | 135, 156 |
+| 96% | 122, 145 | 128, 149 | 132, 160 | 141, 160 | 146, 173 |
+
+No cap gains at any fill: the slow machines must store their bytes in the end, and a cap only makes every stripe wait for them earlier. So the limit stays. The model does not reproduce the fall to a tenth of the rate,
+probably because it has no cancelled shards, so it says nothing about the longest call.
+
+## Options that were not built
 
 | Option | Expected effect |
 |---|---|
-| Cap `c` at 1 | A slow disk gets at most twice its share, but from a fill of 50% on. The longest call shrinks, and the middle of a large checkpoint is slower. |
 | Let the rebalancer remove the imbalance while the cluster is idle | Right for real disks, of which one checkpoint fills a small part. It does not help a burst that fills the whole file system. |
 | Do not cancel a stalled shard if every disk with space is slow | Saves the repeated writes, about a third of the traffic in that phase. |
 
-Each needs machines of unequal speed to measure. The checkpoint of 3 TB fills 700 such disks to about 80%, so this may also be a part of its tail.
+Each needs machines of unequal speed to measure.
