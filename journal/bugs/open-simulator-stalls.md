@@ -119,5 +119,4 @@ The check limits a whole operation, and P5 only a call, so a seed with many slow
 
 ## Seed 5200029
 
-Of 300 new seeds of `--fill-and-delete`, this one stalls in the phase of the changes, with no warning in its log. It is not diagnosed. Since `37997d9d`, a flush whose versions do not fit waits for space, which is the first suspect.
-2,000 new seeds of other modes passed on the same build, 1,500 of them with the default timeouts.
+Of 300 new seeds of `--fill-and-delete`, this one stalled in the phase of the changes. [A truncation waited for its own reservation](truncation-waits-for-its-own-reservation.md), which is fixed.

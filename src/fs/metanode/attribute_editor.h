@@ -29,8 +29,9 @@ class AttributeEditor {
                                       ExtendedAttributeMode mode, Credentials caller);
 
  private:
-  // Returns true if the file has become shorter.
-  Task<Result<bool>> commit_attributes(InodeId id, AttributeChanges changes, Credentials caller);
+  // Returns true if the file has become shorter. `version_space` is the reservation that the call holds.
+  Task<Result<bool>> commit_attributes(InodeId id, AttributeChanges changes, Credentials caller,
+                                       GrowthReservation* version_space = nullptr);
   // Fails with kConflict, and changes nothing, if the call would change more than the times.
   Task<Status> try_to_update_times(InodeId id, const AttributeChanges& changes, const Credentials& caller);
   // One attempt of commit_attributes, and one of set_extended_attribute. With `requires_new_size`, it fails

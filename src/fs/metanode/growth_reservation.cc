@@ -13,10 +13,14 @@ Status GrowthReservation::check_growth(const ObjectGrowth& growth) {
 Task<Status> GrowthReservation::extend_reservation() {
   // The encoded times of the next attempt can be longer.
   constexpr uint64_t kSpareBytesPerObject = 32;
-  reservation_ = {};
-  reserved_bytes_ = 0;
   ObjectGrowth growth = std::exchange(refused_growth_, {});
   for (auto& [id, added_bytes] : growth) added_bytes += kSpareBytesPerObject;
+  return reserve_growth(std::move(growth));
+}
+
+Task<Status> GrowthReservation::reserve_growth(ObjectGrowth growth) {
+  reservation_ = {};
+  reserved_bytes_ = 0;
   CO_ASSIGN_OR_RETURN(reservation_, co_await admission_.reserve_for_objects(growth));
   for (const auto& [id, added_bytes] : growth) reserved_bytes_ += added_bytes;
   co_return Status();

@@ -21,6 +21,10 @@ class GrowthReservation {
   bool needs_extension() const { return !refused_growth_.empty(); }
   // Reserves the growth that check_growth has refused, or fails with ENOSPC. The caller holds no pin.
   Task<Status> extend_reservation();
+  // Replaces the reservation by one for `growth`, or fails with ENOSPC. It releases the old one first,
+  // because a call that waits for space while it holds some can wait for itself.
+  Task<Status> reserve_growth(ObjectGrowth growth);
+  block::MetadataReservation take_reservation() && { return std::move(reservation_); }
 
  private:
   MetadataAdmission& admission_;
@@ -29,11 +33,13 @@ class GrowthReservation {
   ObjectGrowth refused_growth_;
 };
 
-// Awaits make_task(reservation), and repeats it after each extension that the reservation needs.
+// Awaits make_task(reservation), and repeats it after each extension that the reservation needs. That is
+// `existing_reservation`, unless it is null.
 template <typename MakeTask>
-std::invoke_result_t<MakeTask, GrowthReservation&> run_with_reservation(const NodeContext& context,
-                                                                        MakeTask make_task) {
-  GrowthReservation reservation(context.metadata_admission);
+std::invoke_result_t<MakeTask, GrowthReservation&> run_with_reservation(
+    const NodeContext& context, MakeTask make_task, GrowthReservation* existing_reservation = nullptr) {
+  GrowthReservation new_reservation(context.metadata_admission);
+  GrowthReservation& reservation = existing_reservation != nullptr ? *existing_reservation : new_reservation;
   while (true) {
     auto result = co_await make_task(reservation);
     if (!reservation.needs_extension()) co_return result;

@@ -44,14 +44,14 @@ Task<block::PageSpace> fetch_page_space(const NodeContext& context, InodeId id) 
 }
 
 // Does not count on the last reports of the block servers if `fetches_space`.
-Task<Result<block::MetadataReservation>> reserve_estimate(const NodeContext& context, InodeReference inode,
-                                                          Range range, bool fetches_space) {
+Task<Status> reserve_estimate(const NodeContext& context, InodeReference inode, Range range,
+                              bool fetches_space, GrowthReservation& reservation) {
   block::PageSpace space = context.blocks.get_page_space();
   if (fetches_space) space = co_await fetch_page_space(context, inode->id);
   // Half of the free sectors are left to concurrent calls.
   const uint64_t available_bytes = space.free_bytes / 2;
   // A version is less than twice as large as the entry that it replaces.
-  if (available_bytes >= space.used_bytes) co_return block::MetadataReservation();
+  if (available_bytes >= space.used_bytes) co_return Status();
 
   const uint64_t max_byte_count =
       available_bytes + block::kMetadataUnitCount * context.blocks.get_step_size();
@@ -69,15 +69,24 @@ Task<Result<block::MetadataReservation>> reserve_estimate(const NodeContext& con
   } while (!range.is_empty() && mapping_bytes <= max_byte_count);
   const uint64_t byte_count =
       header_bytes + get_reserved_part(mapping_bytes, available_bytes, context.blocks.get_step_size());
-  if (byte_count == 0) co_return block::MetadataReservation();
-  const std::map<InodeId, uint64_t> growth{{inode->id, byte_count}};
-  auto reservation = co_await context.metadata_admission.reserve_for_objects(growth);
-  if (reservation.ok()) co_return reservation;
+  if (byte_count == 0) co_return Status();
+  const ObjectGrowth growth{{inode->id, byte_count}};
+  const Status status = co_await reservation.reserve_growth(growth);
+  if (status.ok()) co_return status;
   // A disk reports no free sectors while its log is nearly full, which may have ended during the wait.
   block::PageSpace new_space = context.blocks.get_page_space();
   if (fetches_space) new_space = co_await fetch_page_space(context, inode->id);
-  if (new_space.free_bytes <= 2 * space.free_bytes) co_return reservation;
-  co_return co_await reserve_estimate(context, inode, {first_offset, range.end}, fetches_space);
+  if (new_space.free_bytes <= 2 * space.free_bytes) co_return status;
+  co_return co_await reserve_estimate(context, inode, {first_offset, range.end}, fetches_space, reservation);
+}
+
+Task<Status> reserve_removal_estimate(const NodeContext& context, InodeReference inode, Range range,
+                                      GrowthReservation& reservation) {
+  if (!may_need_versions(context)) co_return Status();
+  const auto reply = co_await fetch_version_sizes(context, *inode, range);
+  const bool has_many_entries = reply.ok() && reply->end() < range.end;
+  co_return co_await reserve_estimate(context, std::move(inode), range,
+                                      has_many_entries && GYREFS_GUARD(current_page_space), reservation);
 }
 
 }  // namespace
@@ -85,16 +94,21 @@ Task<Result<block::MetadataReservation>> reserve_estimate(const NodeContext& con
 Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext& context,
                                                               InodeReference inode, Range range) {
   if (!may_need_versions(context)) co_return block::MetadataReservation();
-  co_return co_await reserve_estimate(context, std::move(inode), range, false);
+  GrowthReservation reservation(context.metadata_admission);
+  CO_RETURN_IF_ERROR(co_await reserve_estimate(context, std::move(inode), range, false, reservation));
+  co_return std::move(reservation).take_reservation();
 }
 
 Task<Result<block::MetadataReservation>> reserve_for_removal(const NodeContext& context, InodeReference inode,
                                                              Range range) {
-  if (!may_need_versions(context)) co_return block::MetadataReservation();
-  const auto reply = co_await fetch_version_sizes(context, *inode, range);
-  const bool has_many_entries = reply.ok() && reply->end() < range.end;
-  co_return co_await reserve_estimate(context, std::move(inode), range,
-                                      has_many_entries && GYREFS_GUARD(current_page_space));
+  GrowthReservation reservation(context.metadata_admission);
+  CO_RETURN_IF_ERROR(co_await reserve_removal_estimate(context, std::move(inode), range, reservation));
+  co_return std::move(reservation).take_reservation();
+}
+
+Task<Status> reserve_for_truncation(const NodeContext& context, InodeReference inode, uint64_t size,
+                                    GrowthReservation& reservation) {
+  return reserve_removal_estimate(context, std::move(inode), {size, kInfinity}, reservation);
 }
 
 }  // namespace gyrefs::fs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/client/inode_cache.h"
+#include "fs/metanode/growth_reservation.h"
 
 namespace gyrefs::fs {
 
@@ -10,8 +11,11 @@ namespace gyrefs::fs {
 // applied.
 Task<Result<block::MetadataReservation>> reserve_for_versions(const NodeContext& context,
                                                               InodeReference inode, Range range);
-// The same for a hole punch or a truncation. For many mappings, it first asks the disks and the leader.
+// The same for a hole punch. For many mappings, it first asks the disks and the leader.
 Task<Result<block::MetadataReservation>> reserve_for_removal(const NodeContext& context, InodeReference inode,
                                                              Range range);
+// The same for a truncation to `size`. Its commit uses `reservation` too, and may extend it.
+Task<Status> reserve_for_truncation(const NodeContext& context, InodeReference inode, uint64_t size,
+                                    GrowthReservation& reservation);
 
 }  // namespace gyrefs::fs

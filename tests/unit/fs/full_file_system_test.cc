@@ -369,6 +369,20 @@ TEST_F(FullFileSystemTest, CallWhoseVersionsDoNotFitIsRefusedBeforeItsCommit) {
   expect_bounded_growth(2);
 }
 
+// The first size that is admitted leaves no space for a second reservation.
+TEST_F(FullFileSystemTest, TruncationWhoseVersionsBarelyFitDoesNotWaitForItsOwnReservation) {
+  const InodeId file = create_fragmented_file();
+  take_snapshot();
+  fill_file_system();
+  Status status = make_error(ENOSPC);
+  for (uint64_t size = kExtentCount / 2 * kStride; has_error(status, ENOSPC); size += 250 * kStride)
+    status = node_.truncate_file(file, size);
+  EXPECT_OK(status);
+  EXPECT_GT(simulator_.get_counter_total("stored_version_count"), 1000);
+  expect_last_extent(".snapshots/first/file");
+  expect_bounded_growth(8);
+}
+
 TEST_F(FullFileSystemTest, StepOfAHolePunchUnderASnapshotHasManyExtents) {
   const InodeId file = create_fragmented_file();
   take_snapshot();
