@@ -185,6 +185,7 @@ void MetadataIndex::count_entry(Bucket& bucket, const EntryKey& key, const Entry
   if (StoreKey::is_object_bucket(bucket.id.bucket)) resident_bytes_ += size;
   const auto space = KeySpace(key.space);
   const bool is_log_record = space == KeySpace::kMetadataLog &&
+                             (key.index != kLogHeaderBlock || !GYREFS_GUARD(permanent_log_header)) &&
                              (key.index < kFirstLogSnapshotBlock || !GYREFS_GUARD(permanent_log_snapshot));
   if (space == KeySpace::kWriteLog || is_log_record) log_bytes_ += size;
   if (space != KeySpace::kReservation || key.owner >= reserved_bytes_.size() || entry.version.counter == 0)

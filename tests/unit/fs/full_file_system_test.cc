@@ -17,6 +17,7 @@ class FullFileSystemTest : public testing::Test {
   static constexpr uint64_t kExtentSize = kInlineDataLimit + 2;
   static constexpr uint64_t kStride = 200;
   static constexpr uint64_t kExtentCount = 80'000;
+  static constexpr uint64_t kAccountCount = 50'000;
 
   ~FullFileSystemTest() override {
     for (const auto& process : simulator_.get_processes()) {
@@ -124,11 +125,12 @@ class FullFileSystemTest : public testing::Test {
     full_used_bytes_ = get_context().blocks.get_page_space().used_bytes;
   }
 
-  // Changes the totals of `node` like the creation or deletion of one file for each of 50,000 users.
-  static void add_usage_totals(TestNode& node, int64_t inode_count) {
+  // Changes the totals of `node` like the creation or deletion of one file for each of kAccountCount users.
+  static Status add_usage_totals(TestNode& node, int64_t inode_count, uint64_t id_offset = 0) {
     constexpr uint64_t kStepCount = 1000;
-    for (uint64_t first_id = 1'000'000'000; first_id < 1'000'050'000; first_id += kStepCount) {
-      ASSERT_OK(node.run([&](FileSystem&) -> Task<Status> {
+    const uint64_t begin_id = 1'000'000'000 + id_offset;
+    for (uint64_t first_id = begin_id; first_id < begin_id + kAccountCount; first_id += kStepCount) {
+      RETURN_IF_ERROR(node.run([&](FileSystem&) -> Task<Status> {
         storage::Transaction transaction;
         for (uint64_t id = first_id; id < first_id + kStepCount; ++id)
           transaction.get_usage_changes().add({AccountKind::kUser, id}, {.inode_count = inode_count});
@@ -138,6 +140,7 @@ class FullFileSystemTest : public testing::Test {
         co_return Status();
       }));
     }
+    return {};
   }
 
   // Exceeds the levels of all calls.
@@ -520,7 +523,7 @@ TEST_F(FullFileSystemTest, TruncationOfAFewBytesSucceedsInAnOverfullArea) {
 }
 
 TEST_F(FullFileSystemTest, TotalsOfManyAccountsLeadToEnospcAndAreRetiredOnce) {
-  add_usage_totals(node_, 1);
+  ASSERT_OK(add_usage_totals(node_, 1));
   fill_file_system();
   node_.get_process().crash();
   for (int count = 0; count < 3000 && simulator_.get_counter_total("retirement_step_count") < 2; ++count)
@@ -532,9 +535,26 @@ TEST_F(FullFileSystemTest, TotalsOfManyAccountsLeadToEnospcAndAreRetiredOnce) {
   TestNode node(simulator_.add_process("new-node"));
   ASSERT_OK(node.run([](FileSystem& fs) { return fs.unlink(kRootInode, "filler"); }));
   simulator_.run_for(60s);
-  add_usage_totals(node, -1);
+  ASSERT_OK(add_usage_totals(node, -1));
   node.shut_down();
   EXPECT_THAT(run_checker(simulator_, false).problems, testing::IsEmpty());
+}
+
+// With the default log_size, the header of the log has 512 KiB of the totals.
+TEST_F(FullFileSystemTest, TotalsInTheLogHeaderLeadToEnospc) {
+  simulator_.get_config().log_size = Config().log_size;
+  TestNode node(simulator_.add_process("new-node"));
+  ASSERT_OK(add_usage_totals(node, 1));
+  fill_file_system();
+  EXPECT_OK(unlink_name("0"));
+}
+
+// An expected failure: the totals of a running member have no bound, and cannot leave the disk logs.
+TEST_F(FullFileSystemTest, TotalsOfManyAccountsFitIntoAnEmptyFileSystem) {
+  Status status;
+  for (uint64_t step = 0; step < 4 && status.ok(); ++step)
+    status = add_usage_totals(node_, 1, step * kAccountCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status.ok()");
 }
 
 TEST_F(FullFileSystemTest, LargerHeadersEndWithEnospc) {

@@ -1,4 +1,4 @@
-"""Open bugs in which unreserved metadata fills the disk logs. Each test asserts the promised result."""
+"""The usage totals of many owners on a full file system."""
 
 import ctypes
 import errno
@@ -8,7 +8,6 @@ import os
 import pytest
 from buffered_files_support import WRITE_BUFFER_SIZE
 from harness import KIB, MIB, open_descriptor, run_concurrently
-from known_issue_support import mark_known_issue
 
 
 @pytest.fixture
@@ -55,7 +54,6 @@ def create_file_for_each_owner(directory, owner_ids):
             libc.setfsgid(0)
 
 
-@mark_known_issue("each trim stores the usage totals twice, without a reservation")
 def test_node_with_many_owners_gets_enospc_on_a_full_file_system(cluster):
     mount, thread_count = cluster.mounts[0], 8
     owner_ids = range(10**9, 10**9 + 56_000)
