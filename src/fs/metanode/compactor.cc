@@ -1,8 +1,10 @@
 #include "fs/metanode/compactor.h"
 
+#include "base/guard.h"
 #include "fs/client/metanode_client.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/sender_state.h"
+#include "fs/snapshot/version_writer.h"
 #include "runtime/combinators.h"
 
 namespace gyrefs::fs {
@@ -173,6 +175,7 @@ Task<Status> Compactor::load_runs(Job& job) {
       if (run.data.size() > kInlineDataLimit) job.runs.push_back(std::move(run));
     }
   }
+  job.header_version_size = estimate_header_version(inode);
   if (inode.record.preallocated_bytes() == 0) co_return Status();
   for (const Mapping& run : job.runs) {
     CO_ASSIGN_OR_RETURN(const auto preallocations,
@@ -180,6 +183,25 @@ Task<Status> Compactor::load_runs(Job& job) {
     for (const Mapping& preallocation : preallocations) job.preallocated_ranges.insert(preallocation.range);
   }
   co_return Status();
+}
+
+// A version of the header that exceeds the removed inline data raises the permanent bytes, so it must not use
+// the level of kCompaction.
+Task<Result<block::MetadataReservation>> Compactor::reserve_metadata(const Job& job,
+                                                                     const std::vector<Mapping>& packed,
+                                                                     uint64_t record_size) {
+  MetadataAdmission& admission = context_.metadata_admission;
+  uint64_t removed_size = 0;
+  for (const Mapping& mapping : packed) removed_size += mapping.range.get_length();
+  block::MetadataReservation version_space;
+  if (job.header_version_size > removed_size && GYREFS_GUARD(compaction_version_reservation)) {
+    const ObjectGrowth growth{{job.id, job.header_version_size}};
+    CO_ASSIGN_OR_RETURN(version_space, co_await admission.reserve_for_objects(growth));
+  }
+  CO_ASSIGN_OR_RETURN(auto reservation, co_await admission.reserve_for_write(block::MetadataUse::kCompaction,
+                                                                             job.id, record_size));
+  reservation.merge(std::move(version_space));
+  co_return reservation;
 }
 
 Task<Status> Compactor::move_runs(Job& job) {
@@ -192,10 +214,7 @@ Task<Status> Compactor::move_runs(Job& job) {
   std::vector<space::Extent> extents;
   collect_extents(record.mappings(), extents);
   Result<block::MetadataReservation> reservation = make_error(ENOSPC);
-  if (!packed.empty()) {
-    reservation = co_await context_.metadata_admission.reserve_for_write(block::MetadataUse::kCompaction,
-                                                                         job.id, record.ByteSizeLong());
-  }
+  if (!packed.empty()) reservation = co_await reserve_metadata(job, packed, record.ByteSizeLong());
   if (reservation.ok()) {
     for (const Mapping& mapping : packed) unpacked.erase(mapping.range);
   } else {

@@ -47,6 +47,7 @@ class Compactor {
     // The bytes of `ranges` that have not returned to the backlog.
     uint64_t removed_size = 0;
     RangeSet preallocated_ranges{};
+    uint64_t header_version_size = 0;
   };
 
   uint64_t get_step_size() const;
@@ -58,6 +59,9 @@ class Compactor {
   std::vector<Job> take_jobs();
   Task<Result<LockedInode>> lock_inode(const Job& job);
   Task<Status> load_runs(Job& job);
+  Task<Result<block::MetadataReservation>> reserve_metadata(const Job& job,
+                                                            const std::vector<Mapping>& packed,
+                                                            uint64_t record_size);
   Task<Status> move_runs(Job& job);
   // Logs the extents of `packed`, and awaits `commit` with the sequence of that record. If that fails, it has
   // changed nothing, and the extents are freed.

@@ -439,6 +439,41 @@ TEST_F(FullFileSystemTest, EachDirtyWriteReservesTheVersionOfItsHeader) {
   remove_snapshot();
 }
 
+TEST_F(FullFileSystemTest, CompactionReservesTheVersionsOfItsHeaders) {
+  const std::vector<InodeId> files = create_files_with_large_headers(1200, 4000);
+  const InodeId spare = node_.create_file("spare");
+  node_.write(spare, 0, std::string(512 * kKiB, 's'));
+  std::vector<Mapping> runs{Mapping::make_inline(0, Buffer::copy_from(std::string(100, 'i')))};
+  proto::AdoptBacklogRequest backlog;
+  backlog.add_ranges()->set_end(100);
+  for (const InodeId file : files) {
+    ASSERT_OK(node_.run([&](FileSystem&) -> Task<Status> {
+      InodeOwner& owner = node_.get_instance().get_owner();
+      CO_ASSIGN_OR_RETURN(LockedInode inode, co_await owner.take_over_live(file));
+      InodeChange change;
+      CO_RETURN_IF_ERROR(co_await overwrite_block_map(inode, change, runs));
+      inode.record.set_size(100);
+      co_return co_await owner.commit(std::move(change), inode);
+    }));
+  }
+  fill_data_area();
+  ASSERT_OK(node_.truncate_file(spare, 0));
+  take_snapshot();
+  finish_background_work();
+  ASSERT_OK(node_.run([&](FileSystem&) -> Task<Status> {
+    for (const InodeId file : files) {
+      backlog.set_inode(file);
+      node_.get_instance().get_compactor().adopt_backlog(backlog);
+    }
+    co_return Status();
+  }));
+  finish_background_work();
+  EXPECT_GT(simulator_.get_counter_total("inline_compaction_count"), 0);
+  EXPECT_FALSE(was_exhausted_);
+  EXPECT_EQ(node_.read_file(files.back()), std::string(100, 'i'));
+  remove_snapshot();
+}
+
 TEST_F(FullFileSystemTest, FlushWhoseVersionsDoNotFitWaitsForTheDeletionOfTheSnapshot) {
   const std::vector<InodeId> files = write_without_version_space();
   wait_for_refused_batch();
