@@ -62,4 +62,17 @@ The peak is temporary, does not grow with the extents, and is not from this chan
 ## EDQUOT after the return
 
 An independent test, model-labelled, truncated a file of 4.5 million extents at a quota limit, and wrote it again. The write gave EDQUOT after 8 s, in 3 of 3 runs. The charge of the inode counts the entries beyond the truncation offset,
-and a poll waits only 2 s for the cleaner. This is new with the background steps, which stay: before them, such a truncation blocked its file and could time out. No fix was tried.
+and a poll waits only 2 s for the cleaner. This is new with the background steps, which stay: before them, such a truncation blocked its file and could time out.
+
+A member now reports the charges of its advancing truncations with its totals. If a refused request would fit without them, the leader says so, and the call asks again. The grants are computed as before, so no limit can be exceeded.
+
+| Option | Result |
+|---|---|
+| Lower the charge at the commit | Rejected. The bytes beyond the new size are known only after a scan of their entries. |
+| Let the poll wait for the cleaner | Rejected. One long truncation would delay the grants of all accounts. |
+| Repeat the request | Chosen |
+
+**Cost:** three fields of messages. A call that exceeds the limit also after a partial truncation gets its EDQUOT only when that has ended.
+So that it does not get EIO instead, the wait ends after half of `operation_timeout`. A single call that needs the bytes of a longer run of steps still gives EDQUOT.
+
+**Test:** `FullFileSystemTest.WriteAtAQuotaLimitWaitsForAnUnfinishedTruncation` gives EDQUOT without the guard `quota_truncation_wait`.

@@ -18,6 +18,7 @@ class Cleaner {
   // Attempts every cleanup now, and returns when each is finished or has found its file open.
   Task<> run_now();
   bool is_idle() const { return jobs_.empty(); }
+  storage::UsageTable get_truncating_charges() const { return owner_.get_truncating_charges(); }
 
   // At the metanode: frees the pending extents, and registers and purges versions. Of a deleted inode without
   // versions, frees all, and removes the object.

@@ -155,6 +155,7 @@ Task<Status> InodeOwner::commit(InodeChange change, LockedInode& inode) {
 
 Task<> InodeOwner::close(InodeId id) {
   if (const InodeReference inode = inodes_.find(id)) inode->metanode = kNoIncarnation;
+  truncations_.erase(id);
   const auto slot = slots_.extract(id);
   if (slot.empty() || slot.mapped().object == nullptr) co_return;
   co_await objects_.close(slot.mapped().object);

@@ -150,6 +150,8 @@ class InodeOwner {
   Task<Status> run_truncation_step(LockedInode& inode);
   // Runs those steps for a bounded time, while this node is the metanode. The cleaner runs the rest.
   Task<> advance_truncation(InodeId id);
+  // Returns the charges of the files whose unfinished truncations have recently run a step here.
+  storage::UsageTable get_truncating_charges() const;
 
   // Damage. Each lock first salvages an inode whose object has lost blocks (docs/internals/damage.md).
 
@@ -184,6 +186,12 @@ class InodeOwner {
     InodeActivity activity;
   };
 
+  struct TruncationProgress {
+    storage::UsageTable charges;
+    TimePoint expiry_time;
+  };
+
+  void record_truncation_progress(const LockedInode& inode);
   Task<Status> open(LockedInode& inode);
   Task<Status> lock_object(LockedInode& inode);
   Task<Status> lock_consistent(LockedInode& inode);
@@ -196,6 +204,7 @@ class InodeOwner {
   storage::ObjectStore& objects_;
   std::function<void(InodeId)> schedule_cleanup_;
   std::map<InodeId, Slot> slots_;
+  std::map<InodeId, TruncationProgress> truncations_;
   // The inodes that are being added to ClusterView::damage.
   std::set<InodeId> reported_ids_;
   TaskGroup tasks_;

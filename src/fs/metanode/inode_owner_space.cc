@@ -2,6 +2,7 @@
 #include "base/invariant.h"
 #include "fs/metanode/block_map.h"
 #include "fs/metanode/inode_owner.h"
+#include "fs/quota/charge.h"
 
 namespace gyrefs::fs {
 
@@ -74,6 +75,7 @@ Task<Status> InodeOwner::run_truncation_step(LockedInode& inode) {
   InodeChange change{.kind = ChangeKind::kRemoval};
   CO_RETURN_IF_ERROR(co_await continue_truncation(inode, change));
   const Status status = co_await apply(std::move(change));
+  if (status.ok()) record_truncation_progress(inode);
   inode.lock.reset();
   context_.count_event("truncation_step_count");
   if (!has_error(status, ENOSPC)) {
@@ -86,6 +88,24 @@ Task<Status> InodeOwner::run_truncation_step(LockedInode& inode) {
   inode = {};
   co_await context_.runtime.sleep_for(kSpacePollInterval);
   co_return Status();
+}
+
+void InodeOwner::record_truncation_progress(const LockedInode& inode) {
+  // A truncation without a step for this long has stalled, and no call waits for it.
+  constexpr Duration kMaxStepInterval = 5s;
+  truncations_.erase(inode.get_id());
+  if (!inode.record.is_truncating()) return;
+  TruncationProgress& progress = truncations_[inode.get_id()];
+  InodeAccounts::from_record(inode.record).add_usage(get_charge(inode.record), progress.charges);
+  progress.expiry_time = context_.runtime.get_time() + kMaxStepInterval;
+}
+
+storage::UsageTable InodeOwner::get_truncating_charges() const {
+  storage::UsageTable charges;
+  for (const auto& [id, progress] : truncations_) {
+    if (context_.runtime.get_time() < progress.expiry_time) charges.add(progress.charges);
+  }
+  return charges;
 }
 
 // Most truncations end within this time, so the next call sees their final usage.

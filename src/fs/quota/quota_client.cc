@@ -121,13 +121,21 @@ Task<Result<QuotaCredit>> QuotaClient::reserve(std::vector<Account> accounts, Us
     const std::shared_ptr<Event> finished = balances_[account].share_request_finished;
     if (finished != nullptr && is_lacking(account)) co_await finished->wait();
   }
-  while (std::ranges::any_of(accounts, is_lacking))
-    CO_RETURN_IF_ERROR(co_await request_credit(accounts, usage, overdraft_byte_count, is_upper_bound));
+  // A call that exceeds the limit also after a long truncation must get EDQUOT before its timeout.
+  const TimePoint wait_deadline = context_.runtime.get_time() + context_.config.operation_timeout / 2;
+  while (std::ranges::any_of(accounts, is_lacking)) {
+    const bool awaits_truncation = usage.byte_count > 0 && !is_upper_bound &&
+                                   context_.runtime.get_time() < wait_deadline &&
+                                   GYREFS_GUARD(quota_truncation_wait);
+    CO_RETURN_IF_ERROR(
+        co_await request_credit(accounts, usage, overdraft_byte_count, is_upper_bound, awaits_truncation));
+  }
   co_return take_credit(std::move(accounts), total);
 }
 
 Task<Status> QuotaClient::request_credit(const std::vector<Account>& accounts, Usage usage,
-                                         int64_t overdraft_byte_count, bool is_upper_bound) {
+                                         int64_t overdraft_byte_count, bool is_upper_bound,
+                                         bool awaits_truncation) {
   const auto finished = std::make_shared<Event>();
   const absl::Cleanup finish_request = [&] {
     for (const Account account : accounts) {
@@ -139,6 +147,7 @@ Task<Status> QuotaClient::request_credit(const std::vector<Account>& accounts, U
   proto::CreditRequest request;
   request.set_overdraft_byte_count(overdraft_byte_count);
   request.set_is_upper_bound(is_upper_bound);
+  request.set_awaits_truncation(awaits_truncation);
   // An account that has enough credit is included, because a recall may take that meanwhile.
   for (const Account account : accounts) {
     proto::CreditRequest::Entry& entry = *request.add_entries();
@@ -152,6 +161,10 @@ Task<Status> QuotaClient::request_credit(const std::vector<Account>& accounts, U
   }
   context_.count_event("quota_credit_request_count");
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_leader_service<proto::CreditReply>(context_, request));
+  if (reply.is_truncating()) {
+    context_.count_event("probe_quota_truncation_wait");
+    co_return Status();
+  }
   // The leader has forgotten a grant that preceded a poll and was missing in its reply.
   if (parse_poll_number(reply.poll()) < last_poll_ && GYREFS_GUARD(quota_outdated_grant)) {
     context_.count_event("probe_quota_grant_discarded");
@@ -250,6 +263,7 @@ Task<> QuotaClient::settle_credit(std::vector<Account> accounts, bool flushes_un
 Task<Result<proto::PollReply>> QuotaClient::report_usage(const proto::PollUsageRequest&, rpc::CallContext&) {
   proto::PollReply reply;
   objects_.get_usage_totals().serialize(*reply.mutable_entries());
+  cleaner_.get_truncating_charges().serialize(*reply.mutable_truncating_charges());
   // A crash could otherwise undo a deletion whose bytes the leader has granted again.
   co_await objects_.wait_until_durable();
   co_return reply;

@@ -69,9 +69,9 @@ class QuotaClient {
   // The last two parameters are those of proto::CreditRequest.
   Task<Result<QuotaCredit>> reserve(std::vector<Account> accounts, Usage usage,
                                     int64_t overdraft_byte_count = 0, bool is_upper_bound = false);
-  // Succeeds without new credit if a poll has overtaken the reply.
+  // Succeeds without new credit if a poll has overtaken the reply, or a truncation is in progress.
   Task<Status> request_credit(const std::vector<Account>& accounts, Usage usage, int64_t overdraft_byte_count,
-                              bool is_upper_bound);
+                              bool is_upper_bound, bool awaits_truncation);
   bool lacks_credit(Account account, Usage usage);
   QuotaCredit take_credit(std::vector<Account> accounts, Usage usage);
 

@@ -30,6 +30,7 @@ int64_t get_enforced_limit(const proto::ResourceLimits& limits, WallTime now) {
 
 void QuotaLedger::finish_poll(PollResult result) {
   usage_ = std::move(result.usage);
+  truncating_charges_ = std::move(result.truncating_charges);
   outstanding_credit_ = std::move(result.held_credit);
   if (GYREFS_GUARD(quota_concurrent_grant)) outstanding_credit_.add(credit_since_poll_start_);
 }
@@ -70,6 +71,21 @@ Result<UsageTable> QuotaLedger::grant_credit(const proto::CreditRequest& request
   outstanding_credit_.add(grants);
   credit_since_poll_start_.add(grants);
   return grants;
+}
+
+bool QuotaLedger::may_fit_after_truncations(const proto::CreditRequest& request, WallTime now) const {
+  return std::ranges::all_of(request.entries(), [&](const proto::CreditRequest::Entry& entry) {
+    const Account account = storage::parse_account(entry.required());
+    const auto account_limits = limits_.find(account);
+    if (account_limits == limits_.end()) return true;
+    const Usage usage =
+        usage_.get_usage(account) + Usage{.byte_count = -truncating_charges_.get_usage(account).byte_count};
+    const Usage required = storage::parse_usage(entry.required());
+    return std::ranges::all_of(kResources, [&](const Resource& resource) {
+      const int64_t limit = get_enforced_limit((account_limits->second.*resource.get_limits)(), now);
+      return required.*resource.count == 0 || required.*resource.count <= limit - usage.*resource.count;
+    });
+  });
 }
 
 std::set<Account> QuotaLedger::list_accounts_near_soft_limit() const {

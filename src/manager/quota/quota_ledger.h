@@ -20,6 +20,9 @@ class QuotaLedger {
   // Fails with EDQUOT if the usage of the last poll excludes `request`, and with kConflict if the outstanding
   // credit does. A share is the remainder divided by twice `member_count`.
   Result<UsageTable> grant_credit(const proto::CreditRequest& request, size_t member_count, WallTime now);
+  // Returns true if `request` is within the limits once the truncations of the last poll have emptied their
+  // files.
+  bool may_fit_after_truncations(const proto::CreditRequest& request, WallTime now) const;
   // Returns the accounts whose outstanding credit may take them beyond a soft limit.
   std::set<Account> list_accounts_near_soft_limit() const;
   // Returns true if a grace period of `account` runs, and no outstanding credit causes polls of it.
@@ -30,6 +33,7 @@ class QuotaLedger {
  private:
   const LimitTable& limits_;
   UsageTable usage_;
+  UsageTable truncating_charges_;
   // Held in the last poll, or granted since its start.
   UsageTable outstanding_credit_;
   UsageTable credit_since_poll_start_;

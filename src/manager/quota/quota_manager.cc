@@ -195,7 +195,14 @@ Task<Result<proto::CreditReply>> QuotaManager::handle_credit_request(const proto
   poll->recalled_accounts = accounts;
   poll->credit_request = request;
   CO_RETURN_IF_ERROR(co_await polls_.submit({}, poll));
-  if (has_error(poll->credit_reply, EDQUOT)) context_.count_event("quota_refusal_count");
+  if (!has_error(poll->credit_reply, EDQUOT)) co_return std::move(poll->credit_reply);
+  if (request.awaits_truncation() &&
+      ledger_.may_fit_after_truncations(request, context_.runtime.get_wall_time())) {
+    proto::CreditReply reply;
+    reply.set_is_truncating(true);
+    co_return reply;
+  }
+  context_.count_event("quota_refusal_count");
   co_return std::move(poll->credit_reply);
 }
 

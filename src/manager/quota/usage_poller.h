@@ -8,6 +8,8 @@ namespace gyrefs::manager {
 struct PollResult {
   UsageTable usage;
   UsageTable held_credit;
+  // The part of `usage` that belongs to files whose truncations are in progress.
+  UsageTable truncating_charges;
 };
 
 // Collects the credit and the usage totals of all members.
@@ -19,7 +21,7 @@ class UsagePoller {
   Task<PollResult> poll_members(proto::PollCreditRequest request);
 
  private:
-  using MemberTables = std::map<Incarnation, UsageTable>;
+  using MemberTables = std::map<Incarnation, proto::PollReply>;
 
   // Returns the replies of the members, except those that are retired first.
   template <typename Request>

@@ -291,6 +291,27 @@ TEST_F(FullFileSystemTest, SlowTruncationReturnsBeforeItsLastStep) {
   expect_bounded_growth(7);
 }
 
+TEST_F(FullFileSystemTest, WriteAtAQuotaLimitWaitsForAnUnfinishedTruncation) {
+  constexpr int64_t kLimit = kExtentCount * kExtentSize;
+  const InodeId file = create_fragmented_file();
+  const InodeId other = node_.create_file("other");
+  ASSERT_EQ(count_successful_changes({file, other}, {.user_id = 1000}), 2);
+  ASSERT_OK(node_.run([](FileSystem& fs) {
+    return set_hard_limits(fs, {AccountKind::kUser, 1000}, {.byte_count = kLimit});
+  }));
+  const FileHandle handle = node_.get_handle(other);
+  const auto allocate_bytes = [&](uint64_t length) {
+    return run_operation([=](FileSystem& fs) { return fs.allocate(handle, {0, length}, false, false); });
+  };
+  for (SimulatedDisk* disk : cluster_.disks) disk->get_options().maximum_latency = 100ms;
+  ASSERT_OK(truncate_file(file));
+  // No truncation can make space for this length.
+  EXPECT_ERROR(EDQUOT, allocate_bytes(kLimit + 1));
+  EXPECT_EQ(simulator_.get_counter_total("probe_quota_truncation_wait"), 0);
+  EXPECT_OK(allocate_bytes(kLimit));
+  EXPECT_GT(simulator_.get_counter_total("probe_quota_truncation_wait"), 0);
+}
+
 TEST_F(FullFileSystemTest, ReadOfManyExtentsProceedsInSteps) {
   const InodeId file = create_fragmented_file();
   std::string expected;
