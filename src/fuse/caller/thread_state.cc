@@ -22,6 +22,10 @@ void CallRetry::begin_request(uint32_t opcode, TimePoint now) {
   }
   if (opcode == FUSE_LOOKUP) return;
   is_refusing_lookups_ = false;
+  // A retained file that is removed would keep its space and its charge.
+  static constexpr std::array kFinalOpcodes{FUSE_UNLINK, FUSE_RENAME, FUSE_RENAME2, FUSE_FLUSH};
+  if (retention_ended_ != nullptr && std::ranges::count(kFinalOpcodes, opcode) > 0)
+    std::exchange(retention_ended_, nullptr)->set();
   // Only rename and rmdir ask whether their retry is used, and they make no other requests than these.
   static constexpr std::array kOpcodes{FUSE_GETATTR, FUSE_READLINK, FUSE_RENAME, FUSE_RENAME2, FUSE_RMDIR};
   if (std::ranges::count(kOpcodes, opcode) == 0) end_call();
@@ -39,6 +43,12 @@ bool CallRetry::use_retry() {
 void CallRetry::record_stale_reply(TimePoint now) {
   retained_lookup_count_ = kRetainedLookupCount;
   retry_time_ = now;
+}
+
+std::shared_ptr<Event> CallRetry::count_retained_file() {
+  --retained_lookup_count_;
+  if (retention_ended_ == nullptr) retention_ended_ = std::make_shared<Event>();
+  return retention_ended_;
 }
 
 Status CallRetry::refuse_rename_target(bool is_directory) {

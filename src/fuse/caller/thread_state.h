@@ -25,7 +25,8 @@ class CallRetry {
   void record_stale_reply(TimePoint now);
   // Returns true if the current LOOKUP may belong to a retry, so that its file must stay alive until OPEN.
   bool may_retain_file() const { return retained_lookup_count_ > 0; }
-  void count_retained_file() { --retained_lookup_count_; }
+  // Returns an event that is set once the thread has closed or removed a file, so no OPEN follows the LOOKUP.
+  std::shared_ptr<Event> count_retained_file();
   // Returns the error for the target lookup of a rename whose source is gone. After ESTALE the kernel looks
   // the source up again. After ENOENT it leaves the decision to the RENAME request.
   Status refuse_rename_target(bool is_directory);
@@ -51,6 +52,7 @@ class CallRetry {
   // The last time at which the thread may have used a retry.
   TimePoint retry_time_ = TimePoint::min();
   int retained_lookup_count_ = 0;
+  std::shared_ptr<Event> retention_ended_;
   // The current lookups get ESTALE. The kernel ignores the error of the first if it has a cached entry.
   bool is_refusing_lookups_ = false;
   NodeId moved_directory_ = 0;

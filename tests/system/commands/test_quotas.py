@@ -8,7 +8,8 @@ import subprocess
 
 import pytest
 from disk_format_support import IMAGE_SHA256_BY_VERSION, extract_image
-from harness import KIB, MIB, get_error_message, open_descriptor, run_concurrently, run_gyrefs
+from harness import KIB, MIB, get_error_message, open_descriptor, run_concurrently, run_gyrefs, wait_until
+from known_issue_support import is_successful
 from metrics_support import METRICS_PORT, get_endpoints, send_request
 from users import User, impersonate
 
@@ -169,3 +170,23 @@ def test_integer_with_a_leading_zero_is_decimal(make_cluster):
     run_gyrefs("quota", "set", mount, "--user=4001", "--inodes=010", "--soft-inodes", "09")
     limits = list_accounts("quota", "show", mount)["user", 4001]["inodes"]
     assert (limits["hard_limit"], limits["soft_limit"]) == (10, 9)
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_file_that_is_removed_after_estale_frees_its_quota(make_cluster, removal):
+    mount = make_cluster(nodes=1, block_servers=3, managers=1).mounts[0]
+    project = mount / "project"
+    project.mkdir()
+    run_gyrefs("project", "create", project)
+    run_gyrefs("quota", "set", project, "--project", "--bytes=1MiB")
+    (project / "empty").touch()
+    (project / "old").write_bytes(bytes(MIB))
+    run_gyrefs("snapshot", "create", mount, "backup")
+    with open_descriptor(mount / ".snapshots/backup/project/old", os.O_RDONLY) as descriptor:
+        run_gyrefs("snapshot", "delete", mount, "backup")
+        wait_until(lambda: not is_successful(os.fstat, descriptor))
+        if removal == "unlink":
+            (project / "old").unlink()
+        else:
+            (project / "empty").rename(project / "old")
+        (project / "new").write_bytes(b"data")

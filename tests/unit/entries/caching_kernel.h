@@ -100,8 +100,14 @@ class CachingKernel final : public FakeKernel, private cluster::LeaseListener {
   KernelCache cache_{environment_, table_, *this};
   AgentLauncher launcher_{environment_.runtime, {}, kDevice, [] {}};
   MetadataCache metadata_{environment_, node_.get_node(), table_, files_, *this, *shared_state_, 38};
-  EntryTracker tracker_{environment_, node_.get_node(),      table_,    calls_, cache_,
-                        launcher_,    [](fs::FileHandle) {}, &metadata_};
+  EntryTracker tracker_{environment_,
+                        node_.get_node(),
+                        table_,
+                        calls_,
+                        cache_,
+                        launcher_,
+                        [](fs::FileHandle, const std::shared_ptr<Event>&) {},
+                        &metadata_};
   TaskGroup tasks_{environment_.tasks};
 };
 
