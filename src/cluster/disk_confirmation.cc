@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/guard.h"
 #include "base/timeouts.h"
 #include "cluster/disk_survey.h"
 #include "proto/cluster.pb.h"
@@ -13,8 +14,14 @@ constexpr Duration kConfirmationPollInterval = 200ms;
 
 Status check_confirmation(const Config& config, const DiskSurvey& survey) {
   if (survey.has_diverged_disk()) return make_error(EUCLEAN, survey.describe_blocked_admission(config));
+  // An added disk may never have started, and without a replica it is in no majority.
+  const auto is_missing = [&](DiskId disk) {
+    return !survey.has_answered(disk) &&
+           (survey.table.entries[disk].is_initial() || survey.table.count_replicas(disk) > 0 ||
+            !GYREFS_GUARD(confirmation_without_replicas));
+  };
   const std::set<std::string> failed_groups = survey.list_failure_groups(
-      [&](DiskId disk) { return !survey.has_answered(disk) || survey.needs_admission(disk); });
+      [&](DiskId disk) { return is_missing(disk) || survey.needs_admission(disk); });
   if (failed_groups.size() <= config.fault_tolerance) return {};
   return make_error(EHOSTDOWN, describe_admission_refusal(config, failed_groups));
 }

@@ -129,6 +129,10 @@ class DiskStampTest : public testing::Test {
   // Disk 1 was down when the cluster stopped, and disk 2 is missing. The file contains "new".
   void start_with_disk_that_was_down() {
     create_cluster(3);
+    restart_with_disk_that_was_down();
+  }
+
+  void restart_with_disk_that_was_down() {
     stop_disks({1});
     simulator_.run_for(10s);
     write_file("new");
@@ -210,6 +214,19 @@ TEST_F(DiskStampTest, RestoreOfTheLastDiskEndsTheStoredVerdicts) {
   start_cluster({0, 1});
   EXPECT_EQ(read_file(), "old");
   EXPECT_EQ(get_counter("probe_metadata_loss"), 0);
+}
+
+TEST_F(DiskStampTest, ConfirmationIgnoresAnAddedDiskThatHasNeverStarted) {
+  create_cluster(3);
+  manager::DiskOperations operations(simulator_.get_environment(), [](const manager::DiskProgress&) {});
+  DiskEntry added = make_disk_entry(simulator_.get_config().block_servers[0]);
+  added.name = added.failure_group = added.address.host = "added";
+  added.is_added = true;
+  ASSERT_OK(simulator_.run(operations.add_disk(added, /*waits=*/false), 1min));
+  restart_with_disk_that_was_down();
+  ASSERT_FALSE(has_leader());
+  ASSERT_OK(confirm_disks());
+  EXPECT_EQ(read_file(), "new");
 }
 
 TEST_F(DiskStampTest, LateCurrentDiskStopsTheLeaderOfOutdatedImages) {
