@@ -25,4 +25,9 @@ Tests: `VerdictOutlastsARestartWithoutTheCurrentDisk`, which fails without the g
 ## A wait that the fix has added
 
 An independent test, model-labelled, restored the third disk too, with the entry of a removed disk still in the configuration. The two disks with the verdict stayed `unconfirmed` (2 of 2 runs), because the verdict ends only once every entry has reported.
-Neither a zeroed disk nor `disk confirm` ends that wait, although the log advises both. `fsck --repair` does, and the files were intact. The fix stays, because the old files that it prevents are worse than this wait.
+Neither a zeroed disk nor `disk confirm` ended that wait, although the log advises both. `fsck --repair` did, and the files were intact.
+
+`disk confirm` now ends it if the disk table lists every silent entry as removed. To end it without the command was rejected: that table comes from the images, and a removed name can have been added again since.
+Its disk could be the only current one. A zeroed disk still ends no stored verdict, because the proving disk is then lost, which needs a repair.
+
+Test: `ConfirmationEndsTheStoredVerdictsIfOnlyARemovedDiskIsSilent`, which fails without the guard `removed_disk_verdict`.

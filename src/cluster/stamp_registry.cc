@@ -159,6 +159,13 @@ void StampRegistry::count_reports(Comparison& comparison) const {
   comparison.has_every_server = std::ranges::all_of(
       config.block_servers,
       [&](const BlockServerConfig& server) { return server.is_removed || names.contains(server.name); });
+  const DiskTable& table = environment_.disk_directory.get_table();
+  comparison.lacks_only_removed_disks =
+      std::ranges::all_of(config.block_servers, [&](const BlockServerConfig& server) {
+        const bool is_listed = std::ranges::count(table.entries, server.name, &DiskEntry::name) > 0;
+        return server.is_removed || names.contains(server.name) ||
+               (is_listed && !table.find_disk(server.name));
+      });
   comparison.has_every_up_disk = std::ranges::includes(disks, comparison.newest.up_disks);
   comparison.group_count = groups.size();
   comparison.outdated_group_count = outdated_groups.size();
@@ -207,7 +214,11 @@ StampVerdict StampRegistry::judge_report(const Report& report) {
     return comparison.is_conflict_certain ? StampReply::UNCONFIRMED : StampReply::PENDING;
   if (comparison.has_witness) return StampReply::CURRENT;
   // The verdict ends if the disk that has proven it is restored too.
-  if (report.has_outdated_verdict && (!comparison.has_every_server || comparison.has_blank_disk) &&
+  // The table is that of the images, so only the administrator knows that no removed name is in use again.
+  const bool has_every_disk =
+      comparison.has_every_server ||
+      (comparison.lacks_only_removed_disks && report.is_confirmed && GYREFS_GUARD(removed_disk_verdict));
+  if (report.has_outdated_verdict && (!has_every_disk || comparison.has_blank_disk) &&
       GYREFS_GUARD(stored_verdict))
     return StampReply::UNCONFIRMED;
   if (!comparison.has_every_server || !comparison.has_every_up_disk) {

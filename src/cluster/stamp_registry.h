@@ -65,6 +65,8 @@ class StampRegistry {
     // A block server that has had a lease since its start cannot have been rolled back.
     bool has_witness = false;
     bool has_every_server = false;
+    // The disk table lists each server that has not reported as removed.
+    bool lacks_only_removed_disks = false;
     bool has_blank_disk = false;
     // Every disk that `newest` lists as up has reported.
     bool has_every_up_disk = false;

@@ -216,6 +216,29 @@ TEST_F(DiskStampTest, RestoreOfTheLastDiskEndsTheStoredVerdicts) {
   EXPECT_EQ(get_counter("probe_metadata_loss"), 0);
 }
 
+TEST_F(DiskStampTest, ConfirmationEndsTheStoredVerdictsIfOnlyARemovedDiskIsSilent) {
+  create_cluster(4, /*fault_tolerance=*/1, /*data_only_count=*/1);
+  manager::DiskOperations operations(simulator_.get_environment(), [](const manager::DiskProgress&) {});
+  ASSERT_OK(simulator_.run(operations.remove_disk(simulator_.get_config().block_servers[3].name), 10min));
+  simulator_.run_for(10s);
+  roll_back({0, 1, 2});
+  const SimulatedDisk::Snapshot last_image = cluster_->disks[2]->take_snapshot();
+  cluster_->disks[2]->restore_snapshot(images_.at(2));
+  start_cluster({0, 1, 2});
+  ASSERT_FALSE(has_leader());
+  stop_cluster();
+  cluster_->disks[2]->restore_snapshot(last_image);
+  start_cluster({0, 1});
+  ASSERT_FALSE(has_leader());
+  EXPECT_ERROR(ETIMEDOUT, confirm_disks());
+  stop_cluster();
+  start_cluster({0, 1, 2});
+  ASSERT_FALSE(has_leader());
+  ASSERT_OK(confirm_disks());
+  EXPECT_EQ(read_file(), "old");
+  EXPECT_EQ(get_counter("probe_metadata_loss"), 0);
+}
+
 TEST_F(DiskStampTest, ConfirmationIgnoresAnAddedDiskThatHasNeverStarted) {
   create_cluster(3);
   manager::DiskOperations operations(simulator_.get_environment(), [](const manager::DiskProgress&) {});
