@@ -12,4 +12,6 @@ A block server has not opened its disk table at that point, so it cannot tell wh
 An independent test of it, model-labelled, started only two of six groups with the new program. They migrated their disks within a second, so the cluster could no longer return to the old one (2 of 2 runs). The manual promises more than half
 of the groups. That is worse than the wait, which ends when the operator deletes the entries.
 
-[The patch](../patches/omit-silent-added-voters.patch), on `937b35d7`, has the attempt and its test, `SettingsTest.EntriesOfAbsentAddedServersDenyNoMajority`.
+[The patch](../patches/omit-silent-added-voters.patch), on `937b35d7`, has the attempt.
+
+`SettingsTest.EntriesOfAbsentAddedServersDenyNoMajority` is the expected failure.

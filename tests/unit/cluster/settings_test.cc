@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "block/placement.h"
 #include "cluster/cluster_record.h"
@@ -43,6 +44,26 @@ TEST_P(SettingsTest, ProcessThatSkipsTheCheckNeitherJoinsNorLeads) {
   checker_.run_for(20s);
   EXPECT_EQ(simulator_.get_counter_total("leader_term_count"), term_count);
   EXPECT_FALSE(joined.is_set());
+}
+
+// An expected failure: no process can tell the entry of a removed disk from that of a stopped one.
+TEST_P(SettingsTest, EntriesOfAbsentAddedServersDenyNoMajority) {
+  config_.block_servers.back().is_removed = true;
+  for (const std::string name : {"added-0", "added-1", "added-2"}) {
+    BlockServerConfig server = config_.block_servers.back();
+    server.name = server.failure_group = name;
+    server.is_added = true;
+    server.is_removed = false;
+    config_.block_servers.push_back(server);
+  }
+  for (size_t index = 0; index < kManagerCount; ++index) cluster_.get_manager(index).get_process().crash();
+  // The added entries have its address.
+  cluster_.get_block_server(kDiskCount - 1).crash();
+  const Environment base = simulator_.get_environment();
+  const Environment environment{base.runtime, base.tasks,  config_,
+                                base.metrics, base.logger, base.disk_directory};
+  const bool has_majority = poll_servers(environment).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_majority), "has_majority");
 }
 
 TEST_P(SettingsTest, LeaderOrMostFailureGroupsDecide) {
