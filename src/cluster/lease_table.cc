@@ -209,8 +209,7 @@ void LeaseTable::advance_renewal_ages(Duration elapsed) {
     lease.silence += elapsed;
     if (now < lease.end) continue;
     if (lease.is_superseded) request_expulsion(incarnation, "its process has joined again");
-    const bool is_first_renewal = !lease.has_renewed && lease.role == MemberRole::kNode;
-    if (lease.silence >= (is_first_renewal ? first_renewal_timeout_ : timing_.node.duration))
+    if (lease.silence >= (lease.has_renewed ? timing_.node.duration : first_renewal_timeout_))
       request_expulsion(incarnation, kExpiryReason);
   }
   for (LeaseState& lease : disk_leases_) lease.silence += elapsed;

@@ -129,7 +129,7 @@ class LeaseTable {
   const bool is_takeover_;
   // The time for which the cluster manager has run in this term.
   Duration term_age_{};
-  // The silence after which a node that has not renewed in this term is expelled.
+  // The silence after which a member that has not renewed in this term is expelled.
   Duration first_renewal_timeout_ = timing_.node.duration;
   Epoch fence_epoch_;
   // An upper bound of the epochs of the fences that are complete.

@@ -64,6 +64,17 @@ TEST_P(FailoverTest, MachineWithALeaderANodeAndABlockServerIsFencedWithinFiveSec
   EXPECT_EQ(get_expulsion_count(), 2);
 }
 
+TEST_P(FailoverTest, StandbyThatDiesWithTheLeaderIsFencedWithinFiveSeconds) {
+  const Incarnation leader = get_leader().get_incarnation();
+  const Incarnation standby = get_follower().get_incarnation();
+  for (MemberProcess* manager : {&get_follower(), &get_leader()})
+    manager->get_process().crash(CrashKind::kPowerLoss);
+  EXPECT_LT(measure_time_to_fence(standby), 5s);
+  EXPECT_GE(checker_.get_view().get_state(leader), MemberState::kFenced);
+  checker_.run_for(30s);
+  EXPECT_EQ(get_expulsion_count(), 2);
+}
+
 // The leader renews the node's lease until the end of its own.
 TEST_P(FailoverTest, NodeOnTheSideOfAnIsolatedLeaderLosesItsLeaseBeforeItsExpulsion) {
   const Incarnation node = cluster_.get_node(0).get_incarnation();
