@@ -21,6 +21,24 @@ std::span<const Range> get_part(std::span<const Range> ranges, size_t index, siz
   return ranges.subspan(index * part_size, std::min(part_size, ranges.size() - index * part_size));
 }
 
+// Pins about kMaxObjectRequests pages for the first of the sorted `operations`, with one round trip for each
+// level of the tree. Returns the number of those operations. An unreadable page stays missing.
+Task<size_t> prefetch_pages(Tree& tree, std::span<const Operation> operations, PinnedPages& pins) {
+  while (true) {
+    MissingPages missing;
+    const size_t previous_pin_count = pins.size();
+    size_t count = 0;
+    while (count < operations.size() &&
+           missing.size() + pins.size() - previous_pin_count < kMaxObjectRequests) {
+      const auto part = operations.subspan(count, std::min(operations.size() - count, kMaxObjectRequests));
+      missing.merge(tree.pin_paths(part, pins));
+      count += part.size();
+    }
+    operations = operations.first(count);
+    if (missing.empty() || !(co_await tree.read_pages(std::move(missing), pins)).ok()) co_return count;
+  }
+}
+
 }  // namespace
 
 ObjectState::ObjectState(ObjectContext& context, ObjectId id, ObjectRoot root)
@@ -113,9 +131,9 @@ Task<block::MetadataReservation> ObjectState::apply_deferred_operations() {
     co_return Status();
   };
   PinnedPages pins;
-  block::MetadataReservation reservation;
-  const uint64_t step_size = partitions_.get_step_size();
-  uint64_t max_dirty_bytes = step_size;
+  PartitionSelector::Step step{.size = partitions_.get_step_size()};
+  uint64_t max_dirty_bytes = step.size;
+  size_t prefetch_end = 0;
   for (size_t index = 0; index < operations.size(); ++index) {
     const bool is_step_complete = tree_.get_dirty_bytes() > max_dirty_bytes;
     if (is_step_complete) {
@@ -123,15 +141,14 @@ Task<block::MetadataReservation> ObjectState::apply_deferred_operations() {
       co_await write_snapshot(GYREFS_GUARD(step_change_counter) ? stored_change_counter_ : change_counter_,
                               nullptr, 0);
       co_await erase_garbage();
-      reservation = {};
+      step.reservation = {};
     }
     const auto remainder = std::span(operations).subspan(index);
     if (index == 0 || is_step_complete)
-      reservation = co_await partitions_.reserve_step(remainder.size(), deferred_operations_.size());
-    if (index % kMaxObjectRequests == 0) {
+      step = co_await partitions_.reserve_step(remainder.size(), deferred_operations_.size());
+    if (index == prefetch_end) {
       pins.clear();
-      (co_await pin_paths(remainder.first(std::min(remainder.size(), kMaxObjectRequests)), pins))
-          .IgnoreError();
+      prefetch_end += co_await prefetch_pages(tree_, remainder, pins);
     }
     while (!(co_await pin_paths(remainder.first(1), pins)).ok()) {
       co_await drop_unreadable_pages();
@@ -139,11 +156,13 @@ Task<block::MetadataReservation> ObjectState::apply_deferred_operations() {
     }
     tree_.apply(remainder.first(1), pins);
     // One path can exceed the size of a step. The further operations on its pages then share its copy.
-    if ((index == 0 || is_step_complete) && GYREFS_GUARD(step_beyond_first_path))
-      max_dirty_bytes = std::max(step_size, tree_.get_dirty_bytes() + step_size / 4);
+    if (index == 0 || is_step_complete) {
+      const uint64_t path_bytes = GYREFS_GUARD(step_beyond_first_path) ? tree_.get_dirty_bytes() : 0;
+      max_dirty_bytes = std::max(step.size, path_bytes + step.size / 4);
+    }
   }
   deferred_operations_ = {};
-  co_return reservation;
+  co_return std::move(step.reservation);
 }
 
 Task<> ObjectState::write_checkpoint(RecoveryLog* log, LogPosition position) {

@@ -41,30 +41,35 @@ std::optional<Partition> PartitionSelector::select_partition() const {
   return std::nullopt;
 }
 
-Task<block::MetadataReservation> PartitionSelector::reserve_step(size_t operation_count,
-                                                                 uint64_t byte_count) {
-  if (!is_partitioned()) co_return block::MetadataReservation();
-  // A step ends with the operation that exceeds its size.
+Task<PartitionSelector::Step> PartitionSelector::reserve_step(size_t operation_count, uint64_t byte_count) {
+  if (!is_partitioned()) co_return Step{.size = get_step_size()};
   const uint64_t path_size = tree_.get_depth() * context_.get_page_size();
-  const uint64_t step_bytes =
-      std::min(get_step_size(), estimate_stored_size(byte_count) + operation_count * path_size) + path_size;
   block::VersionedStore& store = context_.store;
   constexpr block::MetadataUse kUse = block::MetadataUse::kTransaction;
+  // The pages of a step with a target are in one replica set, so it may be as large as that of a small
+  // object.
+  uint64_t size = store.is_congested() ? get_step_size() : store.get_step_size();
   for (const Partition partition : list_candidates()) {
     if (!accepts_pages(partition)) continue;
+    // A step ends with the operation that exceeds its size.
+    const uint64_t step_bytes =
+        std::min(size, estimate_stored_size(byte_count) + operation_count * path_size) + path_size;
     const std::array demands{make_space_demand(id_, partition, step_bytes)};
     std::optional<block::MetadataReservation> reservation = store.try_reserve_space(kUse, demands);
     if (!reservation && (co_await store.request_credit(kUse, demands)).ok())
       reservation = store.try_reserve_space(kUse, demands);
     // The reply to the request has updated the usage.
-    if (!reservation || !accepts_pages(partition)) continue;
+    if (!reservation || !accepts_pages(partition)) {
+      size = get_step_size();
+      continue;
+    }
     context_.environment.count_event("probe_step_in_target_partition");
     tree_.set_target_partition(partition);
-    co_return *std::move(reservation);
+    co_return Step{size, *std::move(reservation)};
   }
   context_.environment.count_event("probe_step_without_target_partition");
   tree_.set_target_partition(std::nullopt);
-  co_return block::MetadataReservation();
+  co_return Step{.size = get_step_size()};
 }
 
 }  // namespace gyrefs::storage

@@ -26,9 +26,14 @@ class PartitionSelector {
 
   // The partitions share VersionedStore::get_step_size(), because several of them can be on one disk.
   uint64_t get_step_size() const { return context_.store.get_step_size() / (last_partition_ + 1); }
-  // Directs the pages of a step to a partition, and returns its reservation. If no partition grants that at
-  // the first request, each page stays in its own. The remaining operations have `byte_count` bytes.
-  Task<block::MetadataReservation> reserve_step(size_t operation_count, uint64_t byte_count);
+  struct Step {
+    // The bytes of changed pages after which the step ends.
+    uint64_t size = 0;
+    block::MetadataReservation reservation;
+  };
+  // Directs the pages of a step to a partition. If no partition grants its reservation at the first request,
+  // each page stays in its own. The remaining operations have `byte_count` bytes.
+  Task<Step> reserve_step(size_t operation_count, uint64_t byte_count);
 
  private:
   // Returns all partitions, in the order in which they are tried.

@@ -41,6 +41,7 @@ class MemoryStore final : public block::VersionedStore {
   }
 
   void set_set_count(uint32_t set_count) { set_count_ = set_count; }
+  void set_step_size(uint64_t step_size) { step_size_ = step_size; }
   // Decides accepts_pages for each replica set.
   void set_page_filter(std::function<bool(block::ReplicaSetId)> filter) { page_filter_ = std::move(filter); }
   // Makes the store congested, and refuses each reservation with `refusal_probability`.

@@ -47,7 +47,7 @@ struct PartitionTest : testing::Test, StorageFixture {
   void crash_and_replay() {
     objects.reset();
     store.set_write_filter(nullptr);
-    EXPECT_OK(simulator.run(replay_metadata_log(environment, store, incarnation, 1)));
+    EXPECT_OK(simulator.run(replay_metadata_log(environment, store, incarnation, incarnation)));
   }
 
   // Includes the writes in doubt.
@@ -146,6 +146,38 @@ TEST_F(PartitionTest, ReplayOfARemovalDeletesEveryPartition) {
   simulator.run(objects->wait_until_durable());
   crash_and_replay();
   EXPECT_THAT(list_blocks(), testing::IsEmpty());
+}
+
+TEST_F(PartitionTest, ReplayReadsManyPagesInOneRoundTrip) {
+  constexpr Duration kRoundTrip = 10ms;
+  append_entries({0, 400});
+  // Each page gets hundreds of operations.
+  for (int count = 0; count < 100; ++count) put_entries({0, 400}, 'w');
+  simulator.run(objects->wait_until_durable());
+  store.set_fixed_latency(kRoundTrip);
+  const TimePoint start_time = simulator.get_time();
+  crash_and_replay();
+  EXPECT_LT((simulator.get_time() - start_time) / kRoundTrip, 30);
+  expect_intact_object(400);
+}
+
+TEST_F(PartitionTest, StepOfAReplayIsDividedAmongThePartitionsOnlyDuringCongestion) {
+  constexpr uint64_t kStepSize = 256 * kKiB;
+  append_entries({0, 1000});
+  put_entries({0, 1000}, 'w');
+  simulator.run(objects->wait_until_durable());
+  store.set_step_size(kStepSize);
+  crash_and_replay();
+  EXPECT_EQ(simulator.get_counter_total("probe_checkpoint_step"), 0);
+
+  objects.emplace(environment, store, ++incarnation);
+  object = simulator.run(objects->open(kObjectId)).value();
+  put_entries({0, 1000}, 'x');
+  simulator.run(objects->wait_until_durable());
+  store.set_congestion(kStepSize, 0);
+  crash_and_replay();
+  EXPECT_GT(simulator.get_counter_total("probe_checkpoint_step"), 0);
+  expect_intact_object(1000);
 }
 
 TEST_F(PartitionTest, ReplayDeletesThePagesOfAnInterruptedCheckpoint) {
