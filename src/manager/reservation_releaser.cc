@@ -1,9 +1,24 @@
 #include "manager/reservation_releaser.h"
 
 #include "base/range_set.h"
+#include "base/timeouts.h"
 
 namespace gyrefs::manager {
 namespace {
+
+// A deletion calls every replica of every set, which would delay the recovery steps of the leader. So those
+// of one failure share their packets after its last step.
+Task<> wait_for_recoveries(const fs::NodeContext& context) {
+  const TimePoint deadline = context.runtime.get_time() + LeaseTiming(context.config).base_period / 4;
+  const auto is_in_recovery = [](const auto& entry) {
+    return entry.second.state != cluster::MemberState::kActive &&
+           entry.second.state != cluster::MemberState::kRecovered;
+  };
+  while (!context.blocks.is_congested() &&
+         std::ranges::any_of(context.membership.get_view().members, is_in_recovery)) {
+    if (!co_await context.membership.get_view_condition().wait_until(deadline)) break;
+  }
+}
 
 Task<> release_reservations(const fs::NodeContext& context, block::ReservationKind kind,
                             cluster::MemberState state) {
@@ -11,6 +26,7 @@ Task<> release_reservations(const fs::NodeContext& context, block::ReservationKi
   RangeSet pending;
   pending.insert({kNoIncarnation + 1, kInfinity});
   while (true) {
+    co_await wait_for_recoveries(context);
     const cluster::ClusterView& view = context.membership.get_view();
     std::vector<Range> incarnations;
     for (const Range& range : pending.get_ranges({0, view.next_incarnation})) {
