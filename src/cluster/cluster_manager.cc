@@ -62,6 +62,17 @@ class ClusterManager::Implementation {
 
   DiskAdmissionControl& get_disk_admission() { return disk_admission_; }
 
+  std::vector<Incarnation> list_silent_members() const {
+    const std::shared_ptr<LeaderTerm> term = election_.get_serving_term();
+    if (term == nullptr) return {};
+    std::vector<Incarnation> members = term->get_leases().list_silent_members();
+    for (const auto& [incarnation, member] : term->get_committer().get_view().members) {
+      if (member.state == MemberState::kExpelled || member.state == MemberState::kFenced)
+        members.push_back(incarnation);
+    }
+    return members;
+  }
+
   // Commits `change` in a view whose leader is `leader`. After a lost term it may be applied again.
   Task<> commit_as_leader(Incarnation leader, ViewCommitter::Change change) {
     while (true) {
@@ -186,6 +197,10 @@ void ClusterManager::set_rebuilt_disk_predicate(std::function<bool(DiskId, uint6
 
 void ClusterManager::set_unused_disk_predicate(std::function<bool(DiskId)> is_unused) {
   implementation_->set_unused_disk_predicate(std::move(is_unused));
+}
+
+std::vector<Incarnation> ClusterManager::list_silent_members() const {
+  return implementation_->list_silent_members();
 }
 
 Task<Epoch> ClusterManager::allocate_epoch(Incarnation leader) {

@@ -23,6 +23,10 @@ class ClusterManager {
   // See DiskAdmissionControl.
   void set_rebuilt_disk_predicate(std::function<bool(DiskId, uint64_t)> is_rebuilt);
 
+  // Returns the active members that have missed renewals, and the ended ones whose metadata is not replayed.
+  // Empty unless this process is the leader.
+  std::vector<Incarnation> list_silent_members() const;
+
   // The following return after the commit. They never return if `leader` is not, or stops being, the leader.
 
   // Returns an epoch that is higher than all earlier ones and is returned only once.

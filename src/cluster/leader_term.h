@@ -35,6 +35,7 @@ class LeaderTerm final : private ViewPolicy {
              TimePoint lease_end);
 
   ViewCommitter& get_committer() { return committer_; }
+  const LeaseTable& get_leases() const { return leases_; }
   // Returns the fence epoch of a disk that has ended this term because it exceeds the view's epoch, or 0.
   Epoch get_newer_fence_epoch() const { return newer_fence_epoch_; }
   // Before `time`, no report makes this term hand its role over. That bounds the handovers of one fault.

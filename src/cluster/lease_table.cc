@@ -80,6 +80,14 @@ bool LeaseTable::is_renewing(Incarnation incarnation) const {
          entry->second.silence < timing_.silence_threshold;
 }
 
+std::vector<Incarnation> LeaseTable::list_silent_members() const {
+  std::vector<Incarnation> members;
+  for (const auto& [incarnation, lease] : members_) {
+    if (lease.silence >= timing_.node.renewal_interval * 5 / 2) members.push_back(incarnation);
+  }
+  return members;
+}
+
 bool LeaseTable::is_expulsion_pending(Incarnation incarnation) const {
   const auto entry = members_.find(incarnation);
   return entry != members_.end() && !entry->second.expulsion_reason.empty();

@@ -76,6 +76,8 @@ class LeaseTable {
   void record_planned_stop(DiskId disk) { disks_.record_planned_stop(disk); }
   // True if `incarnation` is active, is not about to be expelled, and has renewed recently.
   bool is_renewing(Incarnation incarnation) const;
+  // Returns the members that have not renewed for two and a half renewal intervals of a node.
+  std::vector<Incarnation> list_silent_members() const;
   bool is_expulsion_pending(Incarnation incarnation) const;
   // True if so many have stopped renewing that the likely cause is the cluster manager's own network: all
   // other members, most nodes, or more than f failure groups. Only those that renewed during this term count,

@@ -87,8 +87,9 @@ Task<> serve_incarnation(fs::NodeInstance& node, rpc::RpcServer& server, cluster
     gauges.add("damaged_logs", damage.damaged_logs.size());
   });
   QuotaManager quotas(context, server, node.get_objects(), manager);
+  LogPrefetcher prefetcher(context, manager);
   co_await wait_for_predecessors(membership, cluster::MemberState::kFenced);
-  const Recovery recovery(node, server, manager, quotas);
+  const Recovery recovery(node, server, manager, quotas, prefetcher);
   co_await wait_for_predecessors(membership, cluster::MemberState::kMetadataReplayed);
   quotas.start();
   const SnapshotManager snapshots(context, server, node.get_inodes(), manager);

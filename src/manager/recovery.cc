@@ -9,11 +9,12 @@
 namespace gyrefs::manager {
 
 Recovery::Recovery(fs::NodeInstance& node, rpc::RpcServer& server, cluster::ClusterManager& manager,
-                   QuotaManager& quotas)
+                   QuotaManager& quotas, LogPrefetcher& prefetcher)
     : node_(node),
       context_(node.get_context()),
       manager_(manager),
       quotas_(quotas),
+      prefetcher_(prefetcher),
       self_(context_.membership.get_incarnation()),
       replay_step_bytes_(context_.blocks.get_step_size()),
       tasks_(context_.tasks),
@@ -60,7 +61,10 @@ Task<> Recovery::replay_metadata(Members members) {
 Task<> Recovery::replay_writes(Members members) {
   co_await run_step(members, &Recovery::replay_member_writes, cluster::MemberState::kRecovered,
                     "dirty writes");
-  for (const Incarnation member : members) write_replays_.erase(member);
+  for (const Incarnation member : members) {
+    write_replays_.erase(member);
+    cleanup_sets_.erase(member);
+  }
   // A manager is a metanode only for as long as a replay needs one.
   co_await node_.get_inodes().evict_all();
 }
@@ -89,9 +93,10 @@ Task<> Recovery::retire_logs(Members members) {
 Task<Status> Recovery::replay_member_metadata(Incarnation member, Epoch epoch) {
   GYREFS_CHECK_INVARIANT(I12,
                          context_.membership.get_view().get_state(member) >= cluster::MemberState::kFenced);
-  co_return co_await accept_lost_log(
-      member,
-      co_await storage::replay_metadata_log(context_, context_.blocks, member, epoch, &replay_step_bytes_));
+  const Status status =
+      co_await storage::replay_metadata_log(context_, context_.blocks, member, epoch, &replay_step_bytes_,
+                                            prefetcher_.take_blocks(member), &cleanup_sets_[member]);
+  co_return co_await accept_lost_log(member, status);
 }
 
 Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
@@ -108,8 +113,10 @@ Task<Status> Recovery::replay_member_writes(Incarnation member, Epoch epoch) {
 }
 
 Task<> Recovery::adopt_cleanups(Incarnation member, Epoch epoch) {
-  co_await node_.get_cleaner().adopt(
-      co_await storage::read_cleanup_set(context_, context_.blocks, member, epoch));
+  if (!cleanup_sets_.contains(member))
+    cleanup_sets_.emplace(member,
+                          co_await storage::read_cleanup_set(context_, context_.blocks, member, epoch));
+  co_await node_.get_cleaner().adopt(cleanup_sets_.at(member));
 }
 
 // The space may have to come from the files that the member has unlinked.
@@ -144,8 +151,9 @@ Task<> Recovery::run_step(Members members, Task<Status> (Recovery::*step)(Incarn
                           cluster::MemberState state, std::string_view description) {
   const TimePoint start_time = context_.runtime.get_time();
   const cluster::ClusterView& view = context_.membership.get_view();
-  while (true) {
-    const Epoch epoch = co_await manager_.allocate_epoch(self_);
+  // The first attempt needs no commit of its own. Each earlier attempt on these logs or their objects
+  // preceded the commit of the members' state, or that of this leader.
+  for (Epoch epoch = view.epoch;; epoch = co_await manager_.allocate_epoch(self_)) {
     std::vector<Task<Status>> steps;
     for (const Incarnation member : members) steps.push_back((this->*step)(member, epoch));
     const std::vector<Status> statuses = co_await collect_all(context_.runtime, std::move(steps));

@@ -5,6 +5,7 @@
 #include "cluster/cluster_manager.h"
 #include "fs/node_instance.h"
 #include "fs/write_replay.h"
+#include "manager/log_prefetcher.h"
 #include "manager/quota/quota_manager.h"
 #include "proto/manager.pb.h"
 
@@ -16,7 +17,7 @@ class Recovery {
  public:
   // Every earlier leader is fenced.
   Recovery(fs::NodeInstance& node, rpc::RpcServer& server, cluster::ClusterManager& manager,
-           QuotaManager& quotas);
+           QuotaManager& quotas, LogPrefetcher& prefetcher);
 
  private:
   using Members = std::vector<Incarnation>;
@@ -43,11 +44,14 @@ class Recovery {
   const fs::NodeContext& context_;
   cluster::ClusterManager& manager_;
   QuotaManager& quotas_;
+  LogPrefetcher& prefetcher_;
   Incarnation self_;
   // The state from which each member's latest step started.
   std::map<Incarnation, cluster::MemberState> dispatched_states_;
   // The first epoch in which this leader saw each member fenced.
   std::map<Incarnation, Epoch> fence_epochs_;
+  // From the metadata replays of this leader, until the end of the write replay.
+  std::map<Incarnation, std::set<ObjectId>> cleanup_sets_;
   std::map<Incarnation, fs::ReplayProgress> write_replays_;
   Semaphore replay_step_bytes_;
   TaskGroup tasks_;

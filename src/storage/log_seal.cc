@@ -26,28 +26,33 @@ Task<std::vector<block::VersionedValue>> read_blocks(Runtime& runtime, block::Ve
 // Reads the record blocks up to the seal of `header`, or else up to the first absent one that had not been
 // durable. A gap is the end of the ring unless a later block shows that it was durable, or `is_damaged`.
 Task<LogBlocks> read_record_blocks(Runtime& runtime, block::VersionedStore& store, block::KeySpace ring,
-                                   Incarnation owner, const proto::LogHeader& header, bool is_damaged) {
+                                   Incarnation owner, const proto::LogHeader& header, bool is_damaged,
+                                   PrefetchedBlocks prefetched) {
   const bool is_sealed = header.end_block() != 0;
   Range indexes{header.begin_block(), is_sealed ? header.end_block() : kLossStampBlock};
   LogBlocks blocks;
   std::optional<size_t> first_gap;
   size_t present_count = 0;
+  const auto add_block = [&](const std::optional<std::string>& value) {
+    std::optional<proto::LogBlock>& block = blocks.emplace_back();
+    if (!value) {
+      first_gap = first_gap.value_or(blocks.size() - 1);
+      return;
+    }
+    present_count = blocks.size();
+    if (!block.emplace().ParseFromString(*value) || block->fragments().empty()) block.reset();
+    is_damaged |= block && first_gap && block->durable_end_block() > header.begin_block() + *first_gap;
+  };
+  for (; !indexes.is_empty() && prefetched.contains(indexes.begin); ++indexes.begin)
+    add_block(std::move(prefetched.at(indexes.begin)));
   for (uint64_t read_ahead = kInitialReadAhead;
        !indexes.is_empty() &&
        blocks.size() - present_count < (is_damaged || is_sealed ? kMaxReadAhead : kInitialReadAhead);
        read_ahead = std::min(2 * read_ahead, kMaxReadAhead)) {
     const Range step = indexes.intersect({0, indexes.begin + read_ahead});
     indexes.begin = step.end;
-    for (const block::VersionedValue& stored : co_await read_blocks(runtime, store, ring, owner, step)) {
-      std::optional<proto::LogBlock>& block = blocks.emplace_back();
-      if (!stored.value) {
-        first_gap = first_gap.value_or(blocks.size() - 1);
-        continue;
-      }
-      present_count = blocks.size();
-      if (!block.emplace().ParseFromString(*stored.value) || block->fragments().empty()) block.reset();
-      is_damaged |= block && first_gap && block->durable_end_block() > header.begin_block() + *first_gap;
-    }
+    for (const block::VersionedValue& stored : co_await read_blocks(runtime, store, ring, owner, step))
+      add_block(stored.value);
   }
   if (!is_sealed) blocks.resize(is_damaged ? present_count : first_gap.value_or(blocks.size()));
   co_return blocks;
@@ -102,8 +107,24 @@ Task<> stamp_log(block::VersionedStore& store, block::KeySpace ring, Incarnation
   co_await store.write({ring, owner, kLossStampBlock}, {0, loss_count}, "");
 }
 
+Task<> prefetch_log(Runtime& runtime, block::VersionedStore& store, block::KeySpace ring, Incarnation owner,
+                    PrefetchedBlocks& blocks) {
+  const block::VersionedValue stored_header = co_await store.read({ring, owner, kLogHeaderBlock});
+  proto::LogHeader header;
+  if (!header.ParseFromString(stored_header.value.value_or(""))) co_return;
+  uint64_t index = std::max(header.begin_block(), kFirstRecordBlock);
+  for (uint64_t read_ahead = kInitialReadAhead; index < kLossStampBlock;
+       read_ahead = std::min(4 * read_ahead, kMaxReadAhead)) {
+    const Range step{index, index + read_ahead};
+    for (block::VersionedValue& stored : co_await read_blocks(runtime, store, ring, owner, step)) {
+      if (!stored.value) co_return;
+      blocks[index++] = *std::move(stored.value);
+    }
+  }
+}
+
 Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& store, block::KeySpace ring,
-                         Incarnation owner, Epoch epoch) {
+                         Incarnation owner, Epoch epoch, PrefetchedBlocks prefetched) {
   SealedLog log;
   const auto report_damage = [&](const char* description) {
     log.status = make_error(EIO, absl::StrCat("log ring ", static_cast<int>(ring), " of incarnation ", owner,
@@ -126,8 +147,8 @@ Task<SealedLog> seal_log(const Environment& environment, block::VersionedStore& 
   }
 
   const bool is_sealed = header.end_block() != 0;
-  const LogBlocks blocks =
-      co_await read_record_blocks(environment.runtime, store, ring, owner, header, !log.status.ok());
+  const LogBlocks blocks = co_await read_record_blocks(environment.runtime, store, ring, owner, header,
+                                                       !log.status.ok(), std::move(prefetched));
   if (!is_sealed) header.set_end_block(header.begin_block() + blocks.size());
   log.header = {std::max(stored_header.version, block::Version{epoch, 1}), header.SerializeAsString()};
   // A seal that was found is rewritten as well: a later attempt than its author may have left a different

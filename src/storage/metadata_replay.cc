@@ -28,9 +28,9 @@ struct MetadataLog {
 };
 
 Task<MetadataLog> seal_metadata_log(const Environment& environment, block::VersionedStore& store,
-                                    Incarnation owner, Epoch epoch) {
-  MetadataLog log{.sealed =
-                      co_await seal_log(environment, store, block::KeySpace::kMetadataLog, owner, epoch)};
+                                    Incarnation owner, Epoch epoch, PrefetchedBlocks prefetched = {}) {
+  MetadataLog log{.sealed = co_await seal_log(environment, store, block::KeySpace::kMetadataLog, owner, epoch,
+                                              std::move(prefetched))};
   const SealedLog& sealed = log.sealed;
   log.status = sealed.status;
   const Status parse_error =
@@ -228,9 +228,11 @@ class MetadataReplay {
 }  // namespace
 
 Task<Status> replay_metadata_log(const Environment& environment, block::VersionedStore& store,
-                                 Incarnation owner, Epoch epoch, Semaphore* step_bytes) {
-  MetadataReplay replay(environment, store, owner, epoch,
-                        co_await seal_metadata_log(environment, store, owner, epoch));
+                                 Incarnation owner, Epoch epoch, Semaphore* step_bytes,
+                                 PrefetchedBlocks prefetched, std::set<ObjectId>* cleanup_set) {
+  MetadataLog log = co_await seal_metadata_log(environment, store, owner, epoch, std::move(prefetched));
+  if (cleanup_set != nullptr) *cleanup_set = std::move(log.cleanup_set);
+  MetadataReplay replay(environment, store, owner, epoch, std::move(log));
   co_return co_await replay.run(step_bytes);
 }
 

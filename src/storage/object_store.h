@@ -233,9 +233,11 @@ class ObjectStore {
 // object that `owner` had changed and not closed, which supersedes its writes in doubt. Touches no other
 // object. Repeatable with a higher epoch until another incarnation opens one of those objects. An object that
 // has lost pages or changes gets lost keys. Returns EIO, after applying what is readable, if the ring is
-// damaged. Concurrent replays share `step_bytes`, whose capacity is the store's step size.
+// damaged. Concurrent replays share `step_bytes`, whose capacity is the store's step size. `prefetched` is as
+// in seal_log. `cleanup_set` receives the result of read_cleanup_set.
 Task<Status> replay_metadata_log(const Environment& environment, block::VersionedStore& store,
-                                 Incarnation owner, Epoch epoch, Semaphore* step_bytes = nullptr);
+                                 Incarnation owner, Epoch epoch, Semaphore* step_bytes = nullptr,
+                                 PrefetchedBlocks prefetched = {}, std::set<ObjectId>* cleanup_set = nullptr);
 
 // Returns the cleanup set in the sealed metadata ring of `owner`.
 Task<std::set<ObjectId>> read_cleanup_set(const Environment& environment, block::VersionedStore& store,

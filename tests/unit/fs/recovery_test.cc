@@ -64,6 +64,24 @@ TEST_F(RecoveryTest, DuplicateBatchHasNoEffectAfterOverwriteTruncationAndReuse) 
   EXPECT_EQ(simulator_.get_counter_total("probe_duplicate_write_record"), 3);
 }
 
+TEST_F(RecoveryTest, LogOfASilentMetanodeIsReadOnceAndBeforeItsFence) {
+  constexpr Duration kRoundTrip = 20ms;
+  constexpr int kRecordCount = 1000;
+  simulator_.get_config().log_size = 8 * kMiB;
+  const Incarnation metanode = metanode_.get_incarnation();
+  const FileHandle file = metanode_.get_handle(inode_);
+  for (int count = 0; count < kRecordCount; ++count)
+    ASSERT_OK(metanode_.run([&](FileSystem& fs) { return fs.append(file, Buffer::copy_from("r")); }));
+  network_.get_options() = {.minimum_latency = kRoundTrip / 2, .maximum_latency = kRoundTrip / 2};
+  metanode_.get_process().crash(CrashKind::kPowerLoss);
+  wait_for_state(metanode, cluster::MemberState::kFenced);
+  const TimePoint fence_time = simulator_.get_time();
+  wait_for_state(metanode, cluster::MemberState::kRecovered);
+  EXPECT_LT((simulator_.get_time() - fence_time) / kRoundTrip, 20);
+  EXPECT_EQ(simulator_.get_counter_total("probe_prefetched_log_replayed"), 1);
+  EXPECT_EQ(observer_.read_file(inode_), std::string(kRecordCount, 'r'));
+}
+
 TEST_F(RecoveryTest, LeaderDiesWhileItFencesAWriter) {
   writer_.write(inode_, 0, large_data_);
   writer_.get_process().crash();

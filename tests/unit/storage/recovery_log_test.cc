@@ -49,6 +49,31 @@ TEST_F(RecoveryLogTest, AppendsOfOneTurnCostOneWriteAndNoDelay) {
   });
 }
 
+TEST_F(RecoveryLogTest, SealReadsOnlyTheBlocksThatFollowAPrefetch) {
+  std::vector<std::string> expected_records;
+  const auto append_records = [&](int count) {
+    for (; count > 0; --count)
+      simulator.run(append_durably(expected_records.emplace_back(absl::StrCat(log->get_last_position()))));
+  };
+  append_records(100);
+  PrefetchedBlocks blocks;
+  simulator.run(prefetch_log(environment.runtime, store, kRing, kOwner, blocks));
+  EXPECT_EQ(blocks.size(), 100);
+  // The owner continues.
+  append_records(2);
+  simulator.run(log->trim(10, "snapshot"));
+  expected_records.erase(expected_records.begin(), expected_records.begin() + 10);
+  log.reset();
+
+  store.get_counts(kRing) = {};
+  const SealedLog sealed = simulator.run(seal_log(environment, store, kRing, kOwner, 1, blocks));
+  EXPECT_OK(sealed.status);
+  EXPECT_EQ(sealed.snapshot, "snapshot");
+  EXPECT_EQ(sealed.records, expected_records);
+  EXPECT_LT(store.get_counts(kRing).read_count, 20);
+  EXPECT_EQ(simulator.run(seal(2)).records, expected_records);
+}
+
 TEST_F(RecoveryLogTest, MissingBlockBlocksAcknowledgementsAndEndsTheLog) {
   store.set_surface_probability(0);
   store.set_write_filter([](block::BlockKey key) { return key.index != kFirstRecordBlock + 2; });
