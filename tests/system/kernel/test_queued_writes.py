@@ -54,6 +54,8 @@ def test_queued_write_uses_its_stored_payload_only_if_its_buffer_is_unchanged(ma
     with open_descriptor(watcher_path, os.O_RDONLY), ThreadPoolExecutor(len(regions)) as executor:
         # The first write then waits for no token of the paused node, but only for its answer to the size.
         with open_descriptor(path, os.O_WRONLY) as descriptor:
+            # This takes the metanode role, which a new file inherits from its directory.
+            os.fchmod(descriptor, 0o600)
             os.pwrite(descriptor, b"x", 0)
         results = executor.map(run_rank, range(len(regions)))
         all_opened.wait()
