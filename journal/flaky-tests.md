@@ -130,3 +130,19 @@ They now wait until the node has rejoined on the other history. They also wait, 
 
 `test_returned_writes_survive_two_power_losses` makes all disks fail, and then kills the processes. A block server exits with 1 after a failed write, and the harness reports that as an unexpected exit. The test's writer threads can hold the interpreter lock
 between the two steps. With 50 ms there, one of two runs failed. The test now accepts that exit code from a block server whose log ends with the I/O error. To kill first would let the pending syncs finish, and so tear fewer writes.
+
+## The metanode of the root directory
+
+The first node that looks at the root directory takes its role, and a new file inherits it. That is usually node-0, so a test can depend on it unnoticed. With the role forced onto node-1, `test_queued_write_uses_its_stored_payload_only_if_its_buffer_is_unchanged`
+paused the metanode instead of a mere watcher, and took 36 s instead of 6 s in four of four runs. Its set-up now takes the role with `fchmod`.
+
+## Expected failures that pass
+
+A strict expected failure that passes fails the run. `test_mapping_shows_no_old_page_while_daemon_and_supervisor_are_stopped` passed if its reader got no processor for 1 s, so it now waits for 10 s. That was found by reading.
+The other ones fail no run when they pass, but they then show nothing. We let three of them repeat their workload for up to 40 s:
+
+| Test | Failures before | With the repetition |
+|---|---|---|
+| `test_mount_in_an_invisible_namespace_follows_a_rename_during_lookups` | 1 of 4 | 3 of 3, within 6 s. Kept. |
+| `test_mapping_outlasts_truncation_and_growth` | 1 of 4 | 0 of 3. Not kept. |
+| `test_mounts_follow_remote_exchanges_while_agents_are_killed` | 1 of 4 | 0 of 3. Not kept. |

@@ -84,7 +84,7 @@ def test_mapping_shows_no_old_page_while_daemon_and_supervisor_are_stopped(short
             with pause_node(short_lease_cluster):
                 overwrite_file(remote_path)
                 reader.start("mapping", 0)
-                result = reader.get_result() if reader.has_result(timeout=1) else None
+                result = reader.get_result() if reader.has_result(timeout=10) else None
         finally:
             os.kill(supervisor, signal.SIGCONT)
         wait_until(lambda: is_successful(local_path.stat))

@@ -52,8 +52,10 @@ def test_mount_in_an_invisible_namespace_follows_a_rename_during_lookups(make_cl
     (remote / "old").mkdir()
     with bind_file_in_unused_namespace(tmp_path / "source", local / "old/file") as namespace:
         rename_directory = functools.partial(rename_repeatedly, remote / "old", remote / "new", 25)
-        collect_lookup_errors(rename_directory, [local / "old"])
-        assert read_in_namespace(namespace, local / "old/file") == MOUNTED_DATA
+        deadline = time.monotonic() + 40
+        while time.monotonic() < deadline:
+            collect_lookup_errors(rename_directory, [local / "old"])
+            assert read_in_namespace(namespace, local / "old/file") == MOUNTED_DATA
 
 
 @mark_known_issue("no system call rotates three entries, so the agent moves one to a fourth name")
