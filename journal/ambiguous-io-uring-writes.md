@@ -41,7 +41,7 @@ That covered io_uring with and without `O_DIRECT`, SQPOLL, registered files and 
 Where `process_vm_readv` cannot read a queue, no entry ever matches. By the last column above, the rule would fail ordinary checkpoints and logs on Debian 11, Ubuntu 24.04 and RHEL 9.4. So the earlier guess stays on those kernels, with its losses.
 The tests imitate them with `mprotect`. None of those kernels was run.
 
-The daemon could map the queue itself, through a copy of the ring's descriptor. That should work from Linux 5.12 on, and was not tried.
+From Linux 5.12 on, the daemon now [maps such a queue itself](bugs/hidden-io-uring-queue.md).
 
 ## Short reads with the offset defect
 

@@ -27,4 +27,4 @@ If they differ, as after packing or an equal write, it compares a checksum of th
 - It has no deterministic test. Ours let the second request wait for a page of a paused node, and hung for a reason that we did not trace.
 - `test_extending_writes_succeed_beside_truncations_and_page_readers` must accept short counts with it.
 
-It does not help where the kernel hides the queue, and reads can still see a part of a call, as on ext4. Mapping a hidden queue through a copy of the ring's descriptor is still untried.
+It does not help where the kernel hides the queue, and reads can still see a part of a call, as on ext4.

@@ -60,6 +60,15 @@ Result<FileIdentity> get_file_identity(int directory, const std::string& path) {
   return FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
 }
 
+Result<int> copy_descriptor(uint32_t thread_id, int descriptor) {
+  ASSIGN_OR_RETURN(const int pidfd, open_thread_pidfd(thread_id));
+  const auto copy = static_cast<int>(syscall(SYS_pidfd_getfd, pidfd, descriptor, 0));
+  const int error_number = errno;
+  syscall(SYS_close, pidfd);
+  if (copy < 0) return make_error(error_number);
+  return copy;
+}
+
 DescriptorCopies::~DescriptorCopies() {
   if (!start_time_) return;
   try {
@@ -76,11 +85,7 @@ Result<uint64_t> DescriptorCopies::get_file_number(uint32_t thread_id, int descr
     const std::lock_guard lock(get_open_copies().mutex);
     get_open_copies().start_times.insert(*start_time_);
   }
-  ASSIGN_OR_RETURN(const int pidfd, open_thread_pidfd(thread_id));
-  const auto copy = static_cast<int>(syscall(SYS_pidfd_getfd, pidfd, descriptor, 0));
-  const int error_number = errno;
-  syscall(SYS_close, pidfd);
-  if (copy < 0) return make_error(error_number);
+  ASSIGN_OR_RETURN(const int copy, copy_descriptor(thread_id, descriptor));
   copies_.push_back(copy);
   // The process may have reused `descriptor`, and no other file must get the ioctl.
   ASSIGN_OR_RETURN(const FileIdentity copied_file, get_file_identity(copy, ""));

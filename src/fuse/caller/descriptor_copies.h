@@ -17,6 +17,9 @@ struct FileIdentity {
 // The arguments are those of statx. FUSE sends no request, so this also works on a dead mount.
 Result<FileIdentity> get_file_identity(int directory, const std::string& path);
 
+// Returns a copy of `descriptor` of the thread `thread_id`, which the caller closes. Blocks.
+Result<int> copy_descriptor(uint32_t thread_id, int descriptor);
+
 // Owns copies of other processes' descriptors. Only for a thread of BlockingThreadPool.
 class DescriptorCopies {
  public:

@@ -12,6 +12,7 @@
 
 #include "base/range.h"
 #include "base/types.h"
+#include "fuse/caller/ring_reader.h"
 #include "fuse/channel/kernel_features.h"
 
 namespace gyrefs::fuse {
@@ -25,13 +26,15 @@ constexpr uint8_t kRingFixedVectorRead = 60;
 constexpr uint8_t kRingFixedVectorWrite = 61;
 // Bounds the memory and the time of one inspection. The largest queue has 4 MiB.
 constexpr uint64_t kMaxRingBytes = 16 * kMiB;
+// The word with the tail of a submission queue whose head is padded to 64 bytes.
+constexpr size_t kPaddedTailIndex = 16;
 
 // The mappings of the io_uring instances of one process.
 struct RingMappings {
-  std::vector<Range> entry_arrays;
+  std::vector<RingMapping> entry_arrays;
   // Each begins with the head and the tail of the submission queue. Older kernels pad them, so the second
   // word is 0 there.
-  std::vector<Range> headers;
+  std::vector<RingMapping> headers;
   bool is_kernel_thread = false;
 };
 
@@ -54,14 +57,16 @@ Result<RingMappings> find_ring_mappings(const CallerThread& thread) {
     const std::pair<absl::string_view, absl::string_view> bounds = absl::StrSplit(fields[0], '-');
     Range range;
     uint64_t offset = 0;
+    uint64_t inode_number = 0;
     if (!absl::SimpleHexAtoi(bounds.first, &range.begin) || !absl::SimpleHexAtoi(bounds.second, &range.end) ||
-        !absl::SimpleHexAtoi(fields[2], &offset)) {
+        !absl::SimpleHexAtoi(fields[2], &offset) || !absl::SimpleAtoi(fields[4], &inode_number)) {
       return make_error(EPROTO, "unknown format of /proc/TID/maps");
     }
-    if (offset == IORING_OFF_SQ_RING) mappings.headers.push_back(range);
+    const RingMapping mapping{range.begin, range.get_length(), offset, inode_number};
+    if (offset == IORING_OFF_SQ_RING) mappings.headers.push_back(mapping);
     if (offset != IORING_OFF_SQES || total_size + range.get_length() > kMaxRingBytes) continue;
     total_size += range.get_length();
-    mappings.entry_arrays.push_back(range);
+    mappings.entry_arrays.push_back(mapping);
   }
   return mappings;
 }
@@ -147,17 +152,20 @@ Result<std::vector<Submission>> read_libaio_submissions(const CallerThread& thre
 Result<RingContents> read_ring_submissions(const CallerThread& thread, Direction direction) {
   ASSIGN_OR_RETURN(const RingMappings mappings, find_ring_mappings(thread));
   RingContents contents{.is_kernel_thread = mappings.is_kernel_thread};
-  for (const Range range : mappings.entry_arrays) {
+  RingReader reader(thread);
+  for (const RingMapping& mapping : mappings.entry_arrays) {
     ASSIGN_OR_RETURN(const auto entries,
-                     thread.read_array<io_uring_sqe>(range.begin, range.get_length() / sizeof(io_uring_sqe)));
+                     reader.read_elements<io_uring_sqe>(mapping, mapping.size / sizeof(io_uring_sqe)));
     contents.has_entries |= !entries.empty();
     contents.has_unreadable_queue |= entries.empty();
     // The kernel maps the queue of a 64-bit process at a high address.
-    decode_ring_entries(entries, direction, range.begin <= UINT32_MAX, contents.submissions);
+    decode_ring_entries(entries, direction, mapping.address <= UINT32_MAX, contents.submissions);
   }
-  for (const Range range : mappings.headers) {
-    ASSIGN_OR_RETURN(const auto counters, thread.read_array<uint32_t>(range.begin, 2));
-    contents.is_submitting |= counters.size() == 2 && counters[0] != counters[1];
+  for (const RingMapping& mapping : mappings.headers) {
+    ASSIGN_OR_RETURN(const auto counters, reader.read_elements<uint32_t>(mapping, kPaddedTailIndex + 1));
+    if (counters.empty()) continue;
+    // During the first submission to a padded queue, the first two words are both 0.
+    contents.is_submitting |= counters[0] != counters[1] || (counters[1] == 0 && counters.back() != 0);
   }
   return contents;
 }

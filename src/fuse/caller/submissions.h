@@ -47,7 +47,7 @@ struct RingContents {
   bool is_submitting = false;
   // At least one queue is readable.
   bool has_entries = false;
-  // A queue is mapped, and unreadable: process_vm_readv cannot read it on most kernels before Linux 6.10.
+  // A queue is mapped, and RingReader cannot read it.
   bool has_unreadable_queue = false;
   // The thread has no address space, so the kernel itself reads or writes.
   bool is_kernel_thread = false;

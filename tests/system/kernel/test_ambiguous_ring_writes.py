@@ -7,7 +7,7 @@ import os
 
 import pytest
 from fuse_io_uring_support import (LOCAL_DATA, REMOTE_DATA, make_write, run_after_reuse_of_slot,
-                                   run_with_unreadable_queue)
+                                   run_with_protected_queue, run_with_unreadable_queue)
 from harness import KIB, open_descriptor, run_concurrently
 from records import count_records, make_record
 from system_calls import RWF_NOAPPEND, Ring
@@ -53,6 +53,17 @@ def test_write_with_an_intact_entry_is_stored(cluster, open_flags, flags, is_app
     with open_descriptor(local, WRITE_FLAGS | open_flags) as descriptor, Ring() as ring:
         contents = extend_remotely(remote, has_hole)
         assert ring.run_entries(make_write(descriptor, LOCAL_DATA, 0, flags)) == [len(LOCAL_DATA)]
+    assert remote.read_bytes() == apply_write(contents, is_append)
+
+
+@each_write_kind
+def test_flags_are_obeyed_if_the_queue_is_readable_only_through_its_descriptor(cluster, open_flags, flags,
+                                                                               is_append):
+    require_noappend_flag(cluster, open_flags)
+    local, remote = cluster.get_paths("file")
+    with open_descriptor(local, WRITE_FLAGS | open_flags) as descriptor:
+        contents = extend_remotely(remote, has_hole=True)
+        assert run_with_protected_queue(make_write(descriptor, LOCAL_DATA, 0, flags)) == [len(LOCAL_DATA)]
     assert remote.read_bytes() == apply_write(contents, is_append)
 
 

@@ -7,7 +7,8 @@ import subprocess
 import sys
 
 import pytest
-from fuse_io_uring_support import check_reads_of_a_growing_file, make_read, run_with_unreadable_queue
+from fuse_io_uring_support import (check_reads_of_a_growing_file, make_read, run_with_protected_queue,
+                                   run_with_unreadable_queue)
 from harness import KIB, make_command, open_descriptor, run_concurrently
 from system_calls import IORING_OP_READV, Ring, get_address, make_vector, submit_io_uring, submit_ring_entry
 
@@ -66,6 +67,21 @@ def test_overlapping_reads_without_entries_end_at_the_end_of_the_file(cluster, s
         expected_outcomes.add((-errno.EINTR, b""))
     assert 5 in results
     assert {(result, buffer.value) for result, buffer in zip(results, buffers)} <= expected_outcomes
+
+
+@pytest.mark.parametrize("is_protected", [False, True], ids=["readable", "protected"])
+def test_first_overlapping_reads_of_a_ring_end_at_the_end_of_the_file(cluster, is_protected):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"first")
+    buffers = [ctypes.create_string_buffer(size) for size in (100, 95, 95)]
+    with open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
+        entries = [make_read(descriptor, buffer) for buffer in buffers]
+        if is_protected:
+            results = run_with_protected_queue(*entries)
+        else:
+            with Ring() as ring:
+                results = ring.run_entries(*entries)
+    assert set(results) <= {5, -errno.EINTR}
 
 
 def test_read_across_the_end_is_atomic_without_a_kernel_probe(make_cluster):

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import KIB, open_descriptor, run_concurrently
 from system_calls import (IORING_OP_NOP, IORING_OP_READ, IORING_OP_WRITE, IOSQE_IO_HARDLINK, Ring,
@@ -34,12 +35,20 @@ def run_after_reuse_of_slot(entry):
     return results[1]
 
 
-def run_with_unreadable_queue(*entries):
+def run_with_protected_queue(*entries, hides_descriptor=False):
     """Returns the results of `entries`. As on older kernels, process_vm_readv cannot read their queue."""
     with Ring() as ring:
+        if hides_descriptor:
+            ring.hide_descriptor()
         ring.queue_entries(*entries)
         ring.protect_entries()
         return ring.run_entries()
+
+
+def run_with_unreadable_queue(*entries):
+    """The daemon can neither read nor map the queue, as before Linux 5.12."""
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(run_with_protected_queue, *entries, hides_descriptor=True).result()
 
 
 def check_reads_of_a_growing_file(cluster):

@@ -102,6 +102,13 @@ class Ring(contextlib.AbstractContextManager):
         entries = ctypes.c_void_p.from_buffer(self.ring, 7 * ctypes.sizeof(ctypes.c_void_p))
         raise_if_failed(LIBC.mprotect(entries, ctypes.c_size_t(1), 0))
 
+    def hide_descriptor(self):
+        """Replaces the descriptor. The ring stays registered with the calling thread until that exits."""
+        if self.library.io_uring_register_ring_fd(self.ring) != 1:
+            pytest.skip("the kernel cannot register the descriptor of a ring")
+        with open(os.devnull, "rb") as file:
+            os.dup2(file.fileno(), self.get_descriptor(), inheritable=False)
+
     def queue_entries(self, *entries):
         for entry in entries:
             ctypes.memmove(self.library.io_uring_get_sqe(self.ring),
