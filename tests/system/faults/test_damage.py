@@ -305,6 +305,22 @@ def test_documented_backup_fails_on_a_lost_file_and_keeps_its_copy(cluster, tmp_
     path.unlink()
 
 
+@pytest.mark.xfail(reason="tar does not open an empty file that everybody may read", raises=AssertionError,
+                   strict=True)
+def test_documented_backup_fails_on_a_placeholder_with_the_mode_of_release_0_5(cluster, tmp_path):
+    path = cluster.mounts[0] / "lost"
+    path.write_bytes(CONTENTS)
+    lost_inode = path.stat().st_ino
+    stop_without_logs(cluster)
+    corrupt_blocks(cluster, lambda inode, index: inode == lost_inode)
+    run_repair(cluster)
+    cluster.up()
+    path.chmod(0o644)
+    result = run_documented_backup("tar", path.parent, tmp_path / "backup")
+    path.unlink()
+    assert result.returncode != 0
+
+
 def test_cluster_mounts_after_the_repair_of_a_whole_replica_set(make_cluster):
     cluster = make_cluster(nodes=1, block_servers=6, managers=1, disk_size="64MiB", fault_tolerance=1,
                            lease_duration=SHORT_LEASE)

@@ -1,17 +1,21 @@
 """Open bugs of io_uring calls whose entry or size is unknown. Each test asserts a local disk's result."""
 
+import contextlib
 import ctypes
 import errno
 import functools
+import mmap
 import os
+import select
 
 import pytest
 from fuse_io_uring_support import (LOCAL_DATA, REMOTE_DATA, make_read, make_write, run_after_reuse_of_slot,
                                    run_with_unreadable_queue)
-from harness import MIB, open_descriptor, run_concurrently
+from harness import MIB, open_descriptor, run_concurrently, run_gyrefs
+from inode_locks import block_page_faults
 from known_issue_support import mark_known_issue
-from system_calls import (IORING_OP_READV, RWF_NOAPPEND, Ring, get_address, make_ring_entry, make_vector,
-                          submit_io_uring)
+from system_calls import (IORING_OP_READV, IORING_OP_WRITEV, RWF_NOAPPEND, Ring, get_address,
+                          make_ring_entry, make_vector, submit_io_uring)
 
 
 @pytest.fixture
@@ -145,3 +149,29 @@ def test_concurrent_writes_do_not_mix(make_cluster):
                                           for index, path in enumerate(paths)])
         assert MIB in (len(first), len(second))
         assert paths[0].read_bytes() in (first + second[len(first):], second + first[len(second):])
+
+
+@contextlib.contextmanager
+def pause_large_write(path, results):
+    """Enters the block between two requests of an io_uring write, whose result it appends to `results`."""
+    # The daemon's read of the first bytes would fault in all pages of a single buffer.
+    half_size = MIB // 2
+    buffers = [ctypes.create_string_buffer(b"a" * half_size, half_size),
+               (ctypes.c_char * half_size).from_buffer(mmap.mmap(-1, half_size, mmap.MAP_PRIVATE))]
+    vector = make_vector(buffers)
+    with open_descriptor(path) as descriptor, Ring() as ring:
+        with block_page_faults(get_address(buffers[1]), half_size) as faults:
+            ring.submit_entries(make_ring_entry(IORING_OP_WRITEV, descriptor, 0, get_address(vector), 2))
+            assert select.select([faults], [], [], 60)[0]
+            yield
+        results += ring.wait_for_results()
+
+
+@mark_known_issue("each request of an entry is executed by itself")
+def test_snapshot_contains_a_large_entry_whole_or_not_at_all(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
+    if not cluster.has_kernel_feature("uses_ring_worker_for_writes"):
+        pytest.skip("the submitting thread itself would wait for the page fault")
+    with pause_large_write(cluster.mounts[0] / "file", results := []):
+        run_gyrefs("snapshot", "create", cluster.mounts[1], "backup")
+    assert (cluster.mounts[1] / ".snapshots/backup/file").stat().st_size in (0, *results)

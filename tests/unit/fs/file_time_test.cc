@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "file_system_fixture.h"
@@ -80,6 +81,15 @@ TEST_F(FileTimeTest, WriteAfterAChmodReplacesTheModificationTime) {
   writer_.write(inode_, 0, "x");
   const WallTime time = get_attributes(observer_, inode_).modification_time;
   EXPECT_THAT(time, is_since(begin));
+}
+
+// An open bug: a writer with a delegation sends no report.
+TEST_F(FileTimeTest, WriterWithADelegationReplacesTheTimeOfAClockThatWasAhead) {
+  writer_.write(inode_, 100, "x");
+  write_with_clock_offset(kYear);
+  writer_.write(inode_, 100, "y");
+  const WallTime time = get_attributes(observer_, inode_).modification_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(time, get_now()), "get_now");
 }
 
 TEST_F(FileTimeTest, DirectoryRecoversFromAClockThatWasAhead) {

@@ -1,5 +1,6 @@
 // A command for a snapshot or a quota limit takes effect at most once (I8), and not after its failure (I14).
 
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "fs/snapshot/snapshot_admin.h"
@@ -100,6 +101,15 @@ TEST_F(LeaderCommandTest, RepeatedLimitChangeDoesNotUndoALaterOne) {
   restart_managers();
   EXPECT_OK(administrator_.run(make_limit_change(10, /*request_id=*/1)));
   EXPECT_EQ(get_inode_limit(), 20);
+}
+
+// An open bug: the catalog stores the ids of only 256 commands.
+TEST_F(LeaderCommandTest, RepeatedLimitChangeDoesNotUndoManyLaterOnes) {
+  ASSERT_OK(administrator_.run(make_limit_change(10, /*request_id=*/1)));
+  for (uint64_t request_id = 2; request_id < 300; ++request_id)
+    ASSERT_OK(writer_.run(make_limit_change(1000 + request_id, request_id)));
+  EXPECT_OK(administrator_.run(make_limit_change(10, /*request_id=*/1)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_inode_limit(), 1299), "get_inode_limit");
 }
 
 TEST_F(LeaderCommandTest, RepeatedCreationDoesNotUndoADeletion) {
