@@ -73,6 +73,6 @@ A member now reports the charges of its advancing truncations with its totals. I
 | Repeat the request | Chosen |
 
 **Cost:** three fields of messages. A call that exceeds the limit also after a partial truncation gets its EDQUOT only when that has ended.
-So that it does not get EIO instead, the wait ends after half of `operation_timeout`. A single call that needs the bytes of a longer run of steps still gives EDQUOT.
+So that it does not get EIO instead, the wait ends once the call has less than half of `operation_timeout` left. The first version counted from the start of the wait, which ignored the time of the earlier polls. A single call that needs the bytes of a longer run of steps still gives EDQUOT; `WriteAtAQuotaLimitWaitsForALongTruncation` is the expected failure.
 
 **Test:** `FullFileSystemTest.WriteAtAQuotaLimitWaitsForAnUnfinishedTruncation` gives EDQUOT without the guard `quota_truncation_wait`.

@@ -23,8 +23,9 @@ A time limit on refusals was rejected: it would give a false ENOSPC while the re
 **Cost:** none.
 
 **Test:** `FullFileSystemTest.TruncationWhoseVersionsBarelyFitDoesNotWaitForItsOwnReservation` times out without the guard `single_truncation_reservation`.
+The seed passes with this fix alone, and fails without the guard. Later changes moved its schedule, so it is no test.
 
 ## The other calls with two reservations
 
 By reading, a write, a hole punch, `setxattr` and a change of a directory also wait for a second reservation while they hold one. Their first is at most a few KiB, or at a level three units lower, so no single call can block itself.
-About 80 writes that each need over 1.5 units for versions could still block each other until their timeouts. That was not reproduced.
+Many such calls with large versions might block each other. A trial with 100 concurrent hole punches whose versions barely fit did not show that: the first one succeeded.

@@ -121,12 +121,13 @@ Task<Result<QuotaCredit>> QuotaClient::reserve(std::vector<Account> accounts, Us
     const std::shared_ptr<Event> finished = balances_[account].share_request_finished;
     if (finished != nullptr && is_lacking(account)) co_await finished->wait();
   }
-  // A call that exceeds the limit also after a long truncation must get EDQUOT before its timeout.
-  const TimePoint wait_deadline = context_.runtime.get_time() + context_.config.operation_timeout / 2;
   while (std::ranges::any_of(accounts, is_lacking)) {
-    const bool awaits_truncation = usage.byte_count > 0 && !is_upper_bound &&
-                                   context_.runtime.get_time() < wait_deadline &&
-                                   GYREFS_GUARD(quota_truncation_wait);
+    bool awaits_truncation = false;
+    if (usage.byte_count > 0 && !is_upper_bound && GYREFS_GUARD(quota_truncation_wait)) {
+      // A call that exceeds the limit also after a long truncation must get EDQUOT before its timeout.
+      const TimePoint deadline = co_await GetCallDeadline();
+      awaits_truncation = context_.runtime.get_time() + context_.config.operation_timeout / 2 < deadline;
+    }
     CO_RETURN_IF_ERROR(
         co_await request_credit(accounts, usage, overdraft_byte_count, is_upper_bound, awaits_truncation));
   }

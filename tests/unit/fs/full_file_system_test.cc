@@ -17,6 +17,7 @@ class FullFileSystemTest : public testing::Test {
   static constexpr uint64_t kExtentSize = kInlineDataLimit + 2;
   static constexpr uint64_t kStride = 200;
   static constexpr uint64_t kExtentCount = 80'000;
+  static constexpr int64_t kFragmentedByteCount = kExtentCount * kExtentSize;
   static constexpr uint64_t kAccountCount = 50'000;
 
   ~FullFileSystemTest() override {
@@ -219,6 +220,25 @@ class FullFileSystemTest : public testing::Test {
     return inodes;
   }
 
+  // Truncates a fragmented file that fills the quota of its user, on slow disks. Returns another file of that
+  // user.
+  FileHandle start_truncation_at_quota_limit() {
+    const InodeId file = create_fragmented_file();
+    const InodeId other = node_.create_file("other");
+    EXPECT_EQ(count_successful_changes({file, other}, {.user_id = 1000}), 2);
+    EXPECT_OK(node_.run([](FileSystem& fs) {
+      return set_hard_limits(fs, {AccountKind::kUser, 1000}, {.byte_count = kFragmentedByteCount});
+    }));
+    const FileHandle handle = node_.get_handle(other);
+    for (SimulatedDisk* disk : cluster_.disks) disk->get_options().maximum_latency = 100ms;
+    EXPECT_OK(truncate_file(file));
+    return handle;
+  }
+
+  Status allocate_bytes(FileHandle file, uint64_t length) {
+    return run_operation([=](FileSystem& fs) { return fs.allocate(file, {0, length}, false, false); });
+  }
+
   // The writes to these files stay dirty for a minute.
   std::vector<InodeId> create_files_with_large_headers(size_t count, size_t header_size) {
     const InodeId directory = create_inodes(kRootInode, 1, {.mode = S_IFDIR | 0755}).at(0);
@@ -292,23 +312,21 @@ TEST_F(FullFileSystemTest, SlowTruncationReturnsBeforeItsLastStep) {
 }
 
 TEST_F(FullFileSystemTest, WriteAtAQuotaLimitWaitsForAnUnfinishedTruncation) {
-  constexpr int64_t kLimit = kExtentCount * kExtentSize;
-  const InodeId file = create_fragmented_file();
-  const InodeId other = node_.create_file("other");
-  ASSERT_EQ(count_successful_changes({file, other}, {.user_id = 1000}), 2);
-  ASSERT_OK(node_.run([](FileSystem& fs) {
-    return set_hard_limits(fs, {AccountKind::kUser, 1000}, {.byte_count = kLimit});
-  }));
-  const FileHandle handle = node_.get_handle(other);
-  const auto allocate_bytes = [&](uint64_t length) {
-    return run_operation([=](FileSystem& fs) { return fs.allocate(handle, {0, length}, false, false); });
-  };
-  for (SimulatedDisk* disk : cluster_.disks) disk->get_options().maximum_latency = 100ms;
-  ASSERT_OK(truncate_file(file));
+  const FileHandle other = start_truncation_at_quota_limit();
   // No truncation can make space for this length.
-  EXPECT_ERROR(EDQUOT, allocate_bytes(kLimit + 1));
+  EXPECT_ERROR(EDQUOT, allocate_bytes(other, kFragmentedByteCount + 1));
   EXPECT_EQ(simulator_.get_counter_total("probe_quota_truncation_wait"), 0);
-  EXPECT_OK(allocate_bytes(kLimit));
+  EXPECT_OK(allocate_bytes(other, kFragmentedByteCount));
+  EXPECT_GT(simulator_.get_counter_total("probe_quota_truncation_wait"), 0);
+}
+
+// An expected failure: the wait ends once half of the timeout of the call has passed.
+TEST_F(FullFileSystemTest, WriteAtAQuotaLimitWaitsForALongTruncation) {
+  const FileHandle other = start_truncation_at_quota_limit();
+  simulator_.get_config().operation_timeout = 24s;
+  for (SimulatedDisk* disk : cluster_.disks) disk->get_options().maximum_latency = 400ms;
+  const Status status = allocate_bytes(other, kFragmentedByteCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_error(status, EDQUOT)), "has_error");
   EXPECT_GT(simulator_.get_counter_total("probe_quota_truncation_wait"), 0);
 }
 
