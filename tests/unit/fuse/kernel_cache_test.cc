@@ -23,6 +23,8 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
 
   Task<> send_notification(Notification notification) override {
     events_.emplace_back(notification.minimum_size > 0 ? "raise" : "invalidate");
+    if (notification_duration_ > 0s)
+      co_await simulator_.get_environment().runtime.sleep_for(notification_duration_);
     cached_.size = std::max(cached_.size, notification.minimum_size);
     if (page_unlocked_ && notification.minimum_size > 0) co_await page_unlocked_->wait();
   }
@@ -79,6 +81,7 @@ class KernelCacheTest : public testing::Test, public KernelInterface {
   Simulator simulator_{1};
   AgentResult cached_{.mode = kFile.mode, .size = kFile.size};
   std::vector<std::string> events_;
+  Duration notification_duration_{};
   bool has_agent_ = true;
   bool is_in_page_fault_ = false;
   bool waits_for_page_ = false;
@@ -105,6 +108,25 @@ TEST_F(KernelCacheTest, RaisesSizeWithOneNotification) {
   announce_size(0, 150);
   EXPECT_EQ(cached_.size, 200);
   EXPECT_THAT(events_, ElementsAre("raise"));
+}
+
+TEST_F(KernelCacheTest, AnnouncementOfAGrowingFileWaitsForAtMostTwoRaises) {
+  notification_duration_ = 5ms;
+  Runtime& runtime = simulator_.get_environment().runtime;
+  Duration max_latency{};
+  const auto announce = [&](uint64_t size) -> Task<> {
+    const TimePoint start_time = runtime.get_time();
+    co_await cache_.update_size(kFile.inode, 0, size);
+    EXPECT_GE(cached_.size, size);
+    max_latency = std::max(max_latency, runtime.get_time() - start_time);
+  };
+  TaskGroup tasks(runtime);
+  for (uint64_t size = 200; size < 250; ++size) {
+    tasks.spawn(announce(size));
+    simulator_.run_for(4ms);
+  }
+  simulator_.run(tasks.join());
+  EXPECT_LE(max_latency / 1ms, 2 * notification_duration_ / 1ms);
 }
 
 TEST_F(KernelCacheTest, RaisesSizeOfAClosedFileBeforeAStatReplyOnlyAfterGrowth) {
