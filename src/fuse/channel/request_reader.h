@@ -3,15 +3,13 @@
 #include <functional>
 
 #include "fuse/channel/device.h"
+#include "fuse/channel/read_policy.h"
 #include "runtime/environment.h"
 #include "runtime/linux/event_loop.h"
 
 namespace gyrefs::fuse {
 
 // Reads the requests of a device, and passes each to a function on the event loop of a LinuxRuntime.
-//
-// The kernel copies a write's data during the read, and the size is not known beforehand. The event loop
-// reads by itself, which saves two thread switches, until it meets a large write; then workers take over.
 class RequestReader {
  public:
   RequestReader(const Environment& environment, std::shared_ptr<Device> device,
@@ -29,6 +27,7 @@ class RequestReader {
  private:
   Task<> drain_requests(std::function<bool()> may_have_withheld_requests, std::shared_ptr<Event> drained);
   Task<> read_requests();
+  bool should_use_worker() const { return policy_.should_use_worker(environment_.runtime.get_time()); }
   Task<> read_on_worker(Semaphore::Permit permit);
   // Returns false if `result` is no request.
   bool accept_result(Result<Request> result);
@@ -41,8 +40,7 @@ class RequestReader {
   Semaphore worker_slots_;
   // One permit is held from the start of a read on a worker until its request is dispatched.
   Semaphore worker_reads_;
-  // The number of further small requests that workers will read.
-  int worker_request_count_ = 0;
+  ReadPolicy policy_;
   // Set while the device may hold memory of large writes.
   std::optional<TimePoint> memory_release_time_;
   Event disconnected_;
