@@ -61,6 +61,7 @@ class EventLoop {
 
   // False if the process started with one usable CPU, where a handoff to a worker only adds context switches.
   const bool has_parallel_workers_;
+  const size_t max_small_transfer_count_;
   Duration spin_duration_;
   // The last wait ended within spin_duration_, so the next one probably does too.
   bool was_wait_short_ = false;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>
 
+#include <atomic>
 #include <boost/asio/post.hpp>
 #include <future>
 #include <latch>
@@ -59,6 +60,21 @@ TEST(EventLoopTest, LeavesLargeTransfersToWorkersDuringBackoff) {
   loop.start_transfer(256 * kKiB, [&](bool is_on_worker) { promise.set_value(is_on_worker); });
   loop.run_deferred();
   EXPECT_TRUE(promise.get_future().get());
+}
+
+TEST(EventLoopTest, RunsAllSmallTransfersItselfWithTwoCores) {
+  cpu_set_t cores = get_usable_cores();
+  if (CPU_COUNT(&cores) < 2) GTEST_SKIP() << "the test needs two cores";
+  for (int core = 0; CPU_COUNT(&cores) > 2; ++core) CPU_CLR(core, &cores);
+  constexpr int kTransferCount = 64;
+  std::atomic<int> inline_count = 0;
+  std::thread([&] {
+    ASSERT_EQ(sched_setaffinity(0, sizeof cores, &cores), 0);
+    EventLoop loop(2, 0s);
+    for (int index = 0; index < kTransferCount; ++index)
+      loop.start_transfer(100, [&](bool is_on_worker) { inline_count += is_on_worker ? 0 : 1; });
+  }).join();
+  EXPECT_EQ(inline_count, kTransferCount);
 }
 
 // Each job blocks until all have started, so a lost wake-up would hang the test.
