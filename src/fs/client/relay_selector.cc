@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/range.h"
 #include "fs/stolen_time.h"
 
 namespace gyrefs::fs {
@@ -45,16 +46,23 @@ void RelaySelector::adopt_choice(const proto::RelayChoice& choice) {
   if (choice.term() > choice_.term() && context_.is_active(choice.relay())) choice_ = choice;
 }
 
+uint64_t RelaySelector::count_groups() {
+  apply_view();
+  return group_count_;
+}
+
 void RelaySelector::apply_view() {
   const cluster::ClusterView& view = context_.membership.get_view();
   if (std::exchange(epoch_, view.epoch) == view.epoch) return;
   const Incarnation previous_first_node = first_node_;
   uint64_t node_count = 0;
   for (const auto& [incarnation, member] : view.members) {
-    if (incarnation > context_.membership.get_incarnation()) break;
     if (member.role != cluster::MemberRole::kNode || member.state != cluster::MemberState::kActive) continue;
-    if (node_count++ % context_.config.append_group_size == 0) first_node_ = incarnation;
+    if (node_count++ % context_.config.append_group_size == 0 &&
+        incarnation <= context_.membership.get_incarnation())
+      first_node_ = incarnation;
   }
+  group_count_ = divide_rounding_up(node_count, context_.config.append_group_size);
   if (first_node_ == previous_first_node && context_.is_active(choice_.relay())) return;
   choice_.set_term(0);
   choice_.set_relay(first_node_);

@@ -18,6 +18,7 @@ class RelaySelector {
   std::optional<proto::RelayChoice> record_request(Incarnation sender,
                                                    const proto::RelayAppendRequest& request);
   void adopt_choice(const proto::RelayChoice& choice);
+  uint64_t count_groups();
 
  private:
   struct Candidate {
@@ -32,6 +33,7 @@ class RelaySelector {
   NodeContext context_;
   Epoch epoch_ = 0;
   Incarnation first_node_ = kNoIncarnation;
+  uint64_t group_count_ = 0;
   proto::RelayChoice choice_;
   // An exponential moving average.
   CpuLoad load_;

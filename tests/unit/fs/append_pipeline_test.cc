@@ -136,6 +136,16 @@ TEST_F(AppendPipelineTest, SaturatedMetanodeUsesRelaysAlsoAfterTheyHaveRemovedIt
   EXPECT_EQ(measure_relayed_fraction(0), 0);
 }
 
+// All nodes form one group, whose relay is metanode_.
+TEST_F(AppendPipelineTest, RelayOfASmallClusterWaitsBrieflyForItsNextBatch) {
+  simulator_.get_config().append_relay_threshold = 1;
+  EXPECT_OK(first_node_.run([&](FileSystem& fs) { return fs.set_attributes(log_, {.mode = 0644}); }));
+  first_node_.get_handle(log_, OpenMode::kUnreadable);
+  start_appenders();
+  EXPECT_LT(measure_round_trips(), 3.4);
+  EXPECT_GT(simulator_.get_counter_total("relayed_append_count"), append_count_);
+}
+
 // All nodes form one group, whose first node is metanode_.
 TEST_F(AppendPipelineTest, OverloadedRelayIsReplacedByTheMostIdleSenderWithoutStolenTime) {
   simulator_.get_config().append_relay_threshold = 1;
