@@ -1,5 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 
 #include <random>
@@ -151,6 +153,18 @@ TEST_P(LinuxNetworkTest, DeliversEachFrameWithoutAFurtherOne) {
     client->send(frame);
     ASSERT_TRUE(are_frames_equal(runtime.run(server->receive()).value(), frame));
   }
+}
+
+TEST_P(LinuxNetworkTest, EachSocketHasNoDelay) {
+  constexpr int kMaxDescriptor = 1024;
+  int socket_count = 0;
+  for (int descriptor = STDERR_FILENO + 1; descriptor < kMaxDescriptor; ++descriptor) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    if (getsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &value, &size) == 0 && value != 0) ++socket_count;
+  }
+  // The listener, and both ends of the connection.
+  EXPECT_GE(socket_count, GetParam() == Transport::kLocal ? 1 : 3);
 }
 
 TEST_P(LinuxNetworkTest, ClosesDuringLargeTransfer) {
