@@ -38,16 +38,24 @@ RequestLeases::RequestLeases(const Environment& environment, cluster::Membership
   service_.add_method(this, &RequestLeases::confirm_change);
 }
 
-Task<> RequestLeases::sample_clock(Incarnation metanode) {
-  if (metanode == membership_.get_incarnation()) co_return;
+bool RequestLeases::needs_clock_sample(Incarnation metanode) {
+  if (metanode == membership_.get_incarnation()) return false;
   // Up to this age of a sample, the drift margin takes at most a quarter of a lease.
   const TimePoint oldest_time =
       environment_.runtime.get_time() - 3 * LeaseTiming(environment_.config).request;
   const auto is_outdated = [&](const auto& entry) { return entry.second.local_time < oldest_time; };
   const auto sample = clock_samples_.find(metanode);
-  if (sample != clock_samples_.end() && !is_outdated(*sample)) co_return;
+  if (sample != clock_samples_.end() && !is_outdated(*sample)) return false;
   std::erase_if(clock_samples_, is_outdated);
-  if (membership_.get_view().find_active_member(metanode) == nullptr) co_return;
+  return membership_.get_view().find_active_member(metanode) != nullptr;
+}
+
+void RequestLeases::record_clock_sample(Incarnation metanode, TimePoint remote_time) {
+  if (needs_clock_sample(metanode)) clock_samples_[metanode] = {remote_time, environment_.runtime.get_time()};
+}
+
+Task<> RequestLeases::sample_clock(Incarnation metanode) {
+  if (!needs_clock_sample(metanode)) co_return;
   const auto reply =
       co_await membership_.call_member<proto::ReadClockReply>(metanode, proto::ReadClockRequest());
   if (reply.ok())

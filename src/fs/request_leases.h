@@ -44,6 +44,8 @@ class RequestLeases {
 
   // Reads the clock of `metanode` unless a recent sample exists. Without one, a lease has ended on arrival.
   Task<> sample_clock(Incarnation metanode);
+  // Like sample_clock, with the `remote_time` from a reply that `metanode` has just sent.
+  void record_clock_sample(Incarnation metanode, TimePoint remote_time);
   // Returns the time at which every lease that was granted so far has ended.
   TimePoint get_last_lease_end() const { return last_lease_end_; }
   // Returns true if the call of this node that has `deadline` has used so much of its time that the watchers
@@ -64,6 +66,8 @@ class RequestLeases {
     TimePoint local_time;
   };
 
+  // Also drops outdated samples.
+  bool needs_clock_sample(Incarnation metanode);
   TimePoint get_late_time(TimePoint deadline) const;
   proto::ConfirmChangeReply get_confirmation(uint64_t request_id) const;
   Task<Result<proto::ReadClockReply>> report_clock(const proto::ReadClockRequest& request,

@@ -136,7 +136,9 @@ void CachedToken::finish_waiter(PinRequest& waiter, PinRequest::State state) {
 }
 
 void CachedToken::send_request(PinRequest& waiter) {
-  const bool can_share = waiter.policy == AcquirePolicy::kWait || waiter.policy == AcquirePolicy::kLocate;
+  // Each rank of a job asks for the same optional read token, and none relies on a denial.
+  const bool can_share = waiter.policy == AcquirePolicy::kWait || waiter.policy == AcquirePolicy::kLocate ||
+                         (waiter.policy == AcquirePolicy::kIfUncontended && waiter.mode == TokenMode::kRead);
   for (const auto& [id, request] : server_requests_) {
     if (can_share && !request.is_cancelled && request.message.policy == waiter.policy &&
         request.message.mode >= waiter.mode && request.message.range.contains(waiter.range)) {

@@ -35,17 +35,23 @@ class SpoolWorkload final : public Workload {
   static constexpr uint64_t kNameCount = 3;
 
   // Makes the calls of a CREATE request.
-  Task<> create_file(Client& client, std::string name) const {
-    const fs::NewInode properties{.mode = S_IFREG, .released = std::make_shared<Event>()};
+  Task<> create_file(Client& client, std::string name) {
+    const fs::NewInode properties{.mode = S_IFREG,
+                                  .released = std::make_shared<Event>(),
+                                  .existing_inode = std::make_shared<InodeId>(),
+                                  .will_write = true};
     const absl::Cleanup end_retention = [&] { properties.released->set(); };
     const Incarnation session = client.current_incarnation;
     const Result<fs::Attributes> created =
         co_await client.call([&](fs::FileSystem& fs) { return fs.create(directory_, name, properties); });
+    const InodeId inode = created.ok() ? created->inode : *properties.existing_inode;
+    if (inode != 0 && names_.try_emplace(inode, name).first->second != name)
+      client.report_violation(fmt::format("the creation of {} has returned the inode of another name", name));
     if (!created.ok()) co_return;
     // Long enough for the deletion of an unlinked file.
     if (client.get_random_below(8) == 0) co_await client.runtime.sleep_for(1500ms);
     Result<fs::FileHandle> file = co_await client.call(
-        [inode = created->inode](fs::FileSystem& fs) { return fs.open(inode, fs::OpenMode::kUnreadable); });
+        [inode](fs::FileSystem& fs) { return fs.open(inode, fs::OpenMode::kUnreadable); });
     if (has_error(file, ESTALE) && session == client.current_incarnation)
       client.report_violation("a new file has been deleted before its open");
     if (file.ok()) co_await client.close(*file);
@@ -59,6 +65,7 @@ class SpoolWorkload final : public Workload {
   }
 
   InodeId directory_ = 0;
+  std::map<InodeId, std::string> names_;
   // Each chown has its own user id, which no other workload uses.
   uint32_t last_owner_ = 1'000'000;
   std::set<uint32_t> observed_owners_;

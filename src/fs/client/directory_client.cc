@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "fs/client/file_claims.h"
 #include "fs/client/metanode_client.h"
 #include "fs/snapshot/snapshot_gate.h"
 
@@ -29,7 +30,7 @@ Task<Result<Attributes>> DirectoryClient::create(InodeId directory, std::string 
       {.mode = properties.mode & ~properties.umask, .user_id = caller.user_id, .group_id = caller.group_id});
   last_record.set_device(properties.device);
   CO_ASSIGN_OR_RETURN(const auto reply,
-                      co_await send_change(directory, name, request, std::move(caller), properties.released));
+                      co_await send_change(directory, name, request, std::move(caller), &properties));
   inodes_.get(reply.created_inode())->record_entry(directory, name, properties.mode & S_IFMT);
   if (S_ISDIR(properties.mode)) watches_.start_token_prefetch(reply.created_inode());
   if (reply.has_created_record()) {
@@ -93,7 +94,8 @@ Task<Status> DirectoryClient::rename(InodeId source_directory, std::string sourc
 Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId directory, std::string name,
                                                                        proto::DirectoryChangeRequest request,
                                                                        Credentials caller,
-                                                                       std::shared_ptr<Event> released) {
+                                                                       const NewInode* creation) {
+  const std::shared_ptr<Event> released = creation == nullptr ? nullptr : creation->released;
   if (!request.create().is_unnamed()) CO_RETURN_IF_ERROR(check_entry_name(name));
   if (is_snapshot_inode(directory) || is_snapshot_inode(request.rename().target_directory()))
     co_return make_error(EROFS);
@@ -121,7 +123,7 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
   RequestLeases::Request leased_request(context_.request_leases, co_await GetCallDeadline());
   const std::shared_ptr<void> registration =
       released == nullptr ? nullptr : retainer_.register_creation(leased_request.get_id(), released);
-  request.set_name(std::move(name));
+  request.set_name(name);
   *request.mutable_caller() = serialize_credentials(caller);
   request.set_sequence(++last_sequence_);
   co_await sample_metanode_clock(context_, *inode);
@@ -138,8 +140,30 @@ Task<Result<proto::DirectoryChangeReply>> DirectoryClient::send_change(InodeId d
                          {reply.moved_directories().begin(), reply.moved_directories().end()});
   }
   retainer_.record_offer(directory, reply.offered_inode());
+  if (reply.existing_inode() != 0 && creation != nullptr && creation->existing_inode != nullptr) {
+    inodes_.get(reply.existing_inode())->record_entry(directory, name, S_IFREG);
+    record_existing_file(reply, *creation);
+  }
   if (reply.error_code() != 0) co_return make_error(reply.error_code());
   co_return reply;
+}
+
+// The prefetches overlap the query with which the caller checks its permissions. Their token requests share
+// one message.
+void DirectoryClient::record_existing_file(const proto::DirectoryChangeReply& reply,
+                                           const NewInode& creation) {
+  context_.count_event("probe_creation_returned_existing_inode");
+  const InodeReference inode = inodes_.get(reply.existing_inode());
+  *creation.existing_inode = inode->id;
+  if (reply.existing_inode_metanode() != kNoIncarnation) inode->metanode = reply.existing_inode_metanode();
+  if (!creation.will_write) return;
+  tasks_.spawn(prefetch_write_claim(context_, inode));
+  tasks_.spawn(prefetch_mode(inode));
+}
+
+// A write needs the mode for its set-id bits, and the lookups of the other ranks need the same record.
+Task<> DirectoryClient::prefetch_mode(InodeReference inode) {
+  (co_await metadata_.get_mode(std::move(inode))).IgnoreError();
 }
 
 }  // namespace gyrefs::fs

@@ -26,11 +26,13 @@ class DirectoryClient {
 
  private:
   Task<Result<Attributes>> get_result_attributes(InodeId inode, proto::Inode last_record);
-  // `released` is NewInode::released.
+  // `creation` is null for other changes.
   Task<Result<proto::DirectoryChangeReply>> send_change(InodeId directory, std::string name,
                                                         proto::DirectoryChangeRequest request,
                                                         Credentials caller,
-                                                        std::shared_ptr<Event> released = nullptr);
+                                                        const NewInode* creation = nullptr);
+  void record_existing_file(const proto::DirectoryChangeReply& reply, const NewInode& creation);
+  Task<> prefetch_mode(InodeReference inode);
 
   NodeContext context_;
   InodeCache& inodes_;
@@ -38,6 +40,7 @@ class DirectoryClient {
   DirectoryWatches& watches_;
   InodeRetainer& retainer_;
   uint64_t last_sequence_ = 0;
+  TaskGroup tasks_{context_.tasks};
 };
 
 }  // namespace gyrefs::fs

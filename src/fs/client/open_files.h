@@ -39,6 +39,8 @@ class OpenFiles {
   Task<Result<FileHandle>> add_handle(InodeId id, OpenMode mode, uint64_t handle_id);
   Task<> inherit_handle(InodeId id, OpenMode mode, uint64_t handle_id);
   Task<Status> refresh_permissions(InodeId id);
+  // The size and the times may be outdated.
+  Task<Result<Attributes>> fetch_permissions(InodeId id);
   void drop_reference(const InodeReference& inode, OpenMode mode);
 
   NodeContext context_;

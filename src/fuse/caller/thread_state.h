@@ -104,6 +104,8 @@ struct ThreadState {
   int adjacent_lookup_count = 0;
   // The previous request was last_lookup.
   bool follows_lookup = false;
+  // The result of the last CREATE, until the next GETATTR.
+  NodeId created_node = 0;
   // These two were the lookups of one rename.
   bool was_rename_target = false;
   // The current lookups get ESTALE, because they may be for a rename whose source the kernel had cached.

@@ -6,6 +6,21 @@
 #include "fuse/requests/handlers.h"
 
 namespace gyrefs::fuse {
+namespace {
+
+// `inode` is NewInode::existing_inode, or 0. The lookup handles a file that has been removed or lost.
+Task<Result<fs::Attributes>> find_existing_file(const HandlerContext& context, const Request& request,
+                                                const std::string& name, InodeId inode) {
+  if (inode != 0) {
+    Result<fs::Attributes> attributes =
+        co_await context.call(request, &fs::FileSystem::get_attributes_for_open, inode);
+    if (attributes.ok() ? attributes->link_count > 0 : !has_error(attributes, ESTALE)) co_return attributes;
+  }
+  co_return co_await context.call(request, &fs::FileSystem::revalidate_entry, request.inode, name,
+                                  std::optional<fs::Attributes>());
+}
+
+}  // namespace
 
 Task<Reply> handle_mknod(const HandlerContext& context, const Request& request) {
   std::string name;
@@ -36,20 +51,25 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
   // A file that this request has created or truncated must exist until it is open.
   const auto released = std::make_shared<Event>();
   const absl::Cleanup end_retentions = [&] { released->set(); };
+  const bool may_open_existing_file = (input.flags & O_EXCL) == 0;
+  // A truncation would revoke the prefetched tokens of the other nodes.
+  const bool will_write = (input.flags & O_ACCMODE) != O_RDONLY && (input.flags & O_TRUNC) == 0;
+  const auto existing_inode = std::make_shared<InodeId>();
   const fs::NewInode properties{.mode = S_IFREG | (input.mode & ALLPERMS),
                                 .is_unnamed = is_unnamed,
                                 .umask = input.umask,
-                                .released = released};
+                                .released = released,
+                                .existing_inode = may_open_existing_file ? existing_inode : nullptr,
+                                .will_write = will_write};
   // An iteration that has changed nothing is repeated if another node removes the file meanwhile.
   while (context.runtime.get_time() < request.deadline) {
     uint32_t flags = input.flags & ~O_TRUNC;
     Result<fs::Attributes> attributes =
         co_await context.call_as_caller(request, {}, &fs::FileSystem::create, directory, name, properties);
-    if (has_error(attributes, EEXIST) && (input.flags & O_EXCL) == 0) {
+    if (has_error(attributes, EEXIST) && may_open_existing_file) {
       context.count_event("probe_create_found_existing_file");
       flags = input.flags;
-      attributes = co_await context.call(request, &fs::FileSystem::revalidate_entry, directory, name,
-                                         std::optional<fs::Attributes>());
+      attributes = co_await find_existing_file(context, request, name, std::exchange(*existing_inode, 0));
       if (has_error(attributes, ENOENT)) continue;
       if (attributes.ok())
         CO_RETURN_IF_ERROR(
@@ -80,6 +100,7 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
     if (file.ok()) attributes = co_await context.cache.prepare_size_reply(node, request.deadline);
     if (attributes.ok()) {
       context.cache.begin_unconditional_reply(request, *node, attributes->size);
+      request.thread->created_node = node->id;
       co_return make_reply(encode_entry(node->id, *attributes), *file);
     }
     if (file.ok()) context.tasks->spawn(release_file(context, file->fh));

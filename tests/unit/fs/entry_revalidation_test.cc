@@ -48,6 +48,14 @@ TEST_F(EntryRevalidationTest, AsksNoWriter) {
   EXPECT_EQ(opener_.run([&](FileSystem& fs) { return fs.get_attributes(inode_); }).value().size, 1005);
 }
 
+TEST_F(EntryRevalidationTest, AttributesAreReusedUntilTheModeChanges) {
+  const auto revalidate = [&](FileSystem& fs) { return fs.revalidate_attributes(known_); };
+  writer_.write(inode_, 100, "later");
+  EXPECT_EQ(opener_.run(revalidate).value().size, known_.size);
+  set_attributes(writer_, {.mode = 0640});
+  EXPECT_EQ(opener_.run(revalidate).value().mode, S_IFREG | 0640);
+}
+
 TEST_F(EntryRevalidationTest, FileThatIsNotOpenGetsItsExactSize) {
   writer_.write(inode_, 100, "later");
   EXPECT_EQ(revalidate_entry(metanode_).value().size, 105);
