@@ -44,7 +44,10 @@ Seconds from the cut until the last member is recovered, for 253 machines and th
 | 253 machines, with the leader's | 8.20, 8.07, 8.32 | 6.21, 6.06, 5.98 |
 | 700 machines, the metanode's, one seed | 6.75 | 5.83 |
 
-The last two changes gain nothing in the model, whose trees are small. They aim at the [13 serial steps](leader-failover-at-scale.md#700-machines) of a real region table, and at a large block map. In their unit tests,
+With real processes, `bench/checkpoint_faults.py --nodes 12 leader+metanode` verified every byte, and its longest call took 4.63, 4.74 and 4.72 s before, and 4.60, 4.87 and 4.65 s after. That fault spares the standbys, and its replays are short.
+The changes have not run on separate machines.
+
+The last two changes of the first table gain nothing in the model, whose trees are small. They aim at the [13 serial steps](leader-failover-at-scale.md#700-machines) of a real region table, and at a large block map. In their unit tests,
 a replay of 40,000 operations takes under 30 round trips instead of 172, and a replay of four steps takes one.
 
 - **The prefetch** needs no new rule. A record block is written once, a read leaves it on a majority, and the seal reads the header and every later block after the fence. Its cost is a wasted read of the log of a member that renews again after 1.25 s.
@@ -65,7 +68,7 @@ The deferred deletion has no test of its own.
 
 | Observation | Explanation |
 |---|---|
-| After the fault on 256 machines, one role stayed on a machine with ranks. | The only spare node left had the other role, the leader and all 16 token shards, and at most 0.53 idle cores. A manager's machine needs 0.5. |
+| After the fault on 256 machines, one role stayed on a machine with ranks. | The only spare node left shared its machine with the leader and all 16 token shards, and had 0.53 idle cores before it got the other role. A manager's machine needs 0.5. |
 | The checkpoint's role moved four times in a run without a fault. | Two spare nodes lost 31 to 49% of their time to the hypervisor. The log's role left one of them, and saturated the machine that had the checkpoint's. No rule was changed for that. In the model, a move stalls 700 machines for about 0.75 s. |
 | On 33 machines, the log's role was on the watcher, which has ranks, for half of a job with a barrier. | An interval with 32 or fewer users made the file no longer widely shared. That is from the code; the run's logs were not kept. |
 
@@ -78,12 +81,12 @@ These are single runs, from 8.5 to 12 s after the fault.
 
 | The leader's machine | The standby's | Share of the earlier rate |
 |---|---|---|
-| The checkpoint's role | Its tokens and the log's role | About 0.85 |
+| The checkpoint's role | Its tokens and the log's role | 0.90, until 11 s |
 | The checkpoint's tokens | Both roles | 0.82 |
 | Nothing | Its tokens and both roles | 0.70 |
-| Both roles | Its tokens | About 0.7 |
+| Both roles | Its tokens | 0.68, before the changes |
 
-So 0.9 needs fewer messages for each write, which are a token request and one or two reports, or a fourth machine without ranks. Two changes of the placement were built and rejected. Both patches are for `f56c3c3d`.
+So 0.9 in every case needs fewer messages for each write, which are a token request and one or two reports, or a fourth machine without ranks. Two changes of the placement were built and rejected. Both patches are for `f56c3c3d`.
 
 | Option | Verdict |
 |---|---|
