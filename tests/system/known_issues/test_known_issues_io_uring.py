@@ -152,8 +152,10 @@ def test_concurrent_writes_do_not_mix(make_cluster):
 
 
 @contextlib.contextmanager
-def pause_large_write(path, results):
+def pause_large_write(cluster, path, results):
     """Enters the block between two requests of an io_uring write, whose result it appends to `results`."""
+    if not cluster.has_kernel_feature("uses_ring_worker_for_writes"):
+        pytest.skip("the submitting thread itself would wait for the page fault")
     # The daemon's read of the first bytes would fault in all pages of a single buffer.
     half_size = MIB // 2
     buffers = [ctypes.create_string_buffer(b"a" * half_size, half_size),
@@ -170,8 +172,16 @@ def pause_large_write(path, results):
 @mark_known_issue("each request of an entry is executed by itself")
 def test_snapshot_contains_a_large_entry_whole_or_not_at_all(make_cluster):
     cluster = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
-    if not cluster.has_kernel_feature("uses_ring_worker_for_writes"):
-        pytest.skip("the submitting thread itself would wait for the page fault")
-    with pause_large_write(cluster.mounts[0] / "file", results := []):
+    with pause_large_write(cluster, cluster.mounts[0] / "file", results := []):
         run_gyrefs("snapshot", "create", cluster.mounts[1], "backup")
     assert (cluster.mounts[1] / ".snapshots/backup/file").stat().st_size in (0, *results)
+
+
+@mark_known_issue("each request of an entry is executed by itself")
+def test_write_between_two_requests_of_an_entry_does_not_mix(make_cluster):
+    cluster = make_cluster(nodes=2, block_servers=3, managers=1, fuse_request_size="128KiB")
+    local, remote = cluster.get_paths("file")
+    with pause_large_write(cluster, local, results := []), open_descriptor(remote) as descriptor:
+        os.pwrite(descriptor, b"b" * MIB, 0)
+    ring_data = (b"a" * (MIB // 2)).ljust(MIB, b"\0")[:results[0]]
+    assert remote.read_bytes() in (b"b" * MIB, ring_data.ljust(MIB, b"b"))
