@@ -64,6 +64,9 @@ sectors' CRCs.
 Bits that change in a process's memory between two connections, as in a relay, or between a receive and the disk checksum
 of metadata.
 
+No checksum can close that. The bytes of a write are in the daemon's memory before their first checksum, and a metanode changes decoded records in its memory, so a flip there gets a valid one.
+A checksum from the sender to the metanode would cover only the time of an append in a relay. It was not built.
+
 ## Tests
 
 The simulated network flips a bit of the real encoding, and lets the real decoder decide. The system test first sent only

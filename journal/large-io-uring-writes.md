@@ -1,4 +1,4 @@
-# Large io_uring writes that do not mix (unfinished)
+# Large io_uring writes that do not mix (rejected)
 
 ## Problem
 
@@ -18,13 +18,20 @@ Only the last was built.
 
 ## State
 
-[The patch](patches/io-uring-write-parts.patch) (base `85d97eda`) adds `FileSystem::write_part`. Under a write pin on all parts, it compares the mappings of the earlier ones with those that it has written.
+[The patch](patches/io-uring-write-parts.patch) (base `bad70ca4`) adds `FileSystem::write_part`. Under a write pin on all parts, it compares the mappings of the earlier ones with those that it has written.
 If they differ, as after packing or an equal write, it compares a checksum of the bytes.
 
-`test_concurrent_writes_do_not_mix` failed with the binary of `3aeb5b30`, and passed with the patch, in one run each. The patch is not merged, because these steps are missing:
+With the patch, `test_concurrent_writes_do_not_mix` and `test_write_between_two_requests_of_an_entry_does_not_mix` pass, and so do `test_fuse_io_uring.py` and `test_large_ring_calls.py`, of which one test must accept short counts.
+The second test stops the call in a page fault with `userfaultfd`. Its buffer must have two parts, because the daemon's `process_vm_readv` of the first bytes faults in all pages of a single one.
 
-- fio, the other io_uring tests and the simulator have not run on it, and its cost is not measured.
-- It has no deterministic test. Ours let the second request wait for a page of a paused node, and hung for a reason that we did not trace.
-- `test_extending_writes_succeed_beside_truncations_and_page_readers` must accept short counts with it.
+fio then wrote blocks of 4 MiB with a depth of 4, in requests of 1 MiB. The binaries alternated three times, at a load average of about 120 on 32 cores.
+
+| Job | Without the patch | With it |
+|---|---|---|
+| One writer with verification, MiB/s | 218, 225, 232 | 202, 198, 235 |
+| Two writers of the same 8 MiB: short counts of the slower one | 0, 0, 0 | 3, 3, 2 |
+| Its writes, of 16 | 16, 16, 16 | 9, 7, 8 |
+
+So a job that works today ends early, and fio still exits with 0. That is worse than two mixed writes that no lock has ordered, so the patch is rejected. The simulator has not run on it.
 
 It does not help where the kernel hides the queue, and reads can still see a part of a call, as on ext4.

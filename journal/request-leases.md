@@ -15,6 +15,7 @@ nodes missed the extension of a dead writer, and a split call of a killed daemon
 | Option | Verdict |
 |---|---|
 | Batch the confirmations through the relays | Not built. It saves messages, but not the round trip under the lock, and does nothing for `stat`. |
+| Confirm beside the commit | Not built. A refusal then arrives when the record is durable. So the replay must skip unconfirmed records, and the confirmation must be durable before the reply: two serial steps under the lock again, and a new log format. |
 | Keep the confirmations as a setting | Not built. Two protocols, for a guarantee that has two holes anyway. |
 | **An aborted call has an unknown outcome until its node is recovered** | Chosen. No promise covers such a call, a program can recognize ECONNABORTED, and a power loss has the same contract. |
 

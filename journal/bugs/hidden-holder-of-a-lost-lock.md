@@ -21,9 +21,10 @@ All four cases of `test_hidden_holder_is_terminated` fail with the binary of `3a
 An independent test, model-labelled, showed the false match: a process that has closed its lock on the dead mount, and keeps an unrelated descriptor unread until the timeout, is terminated. We kept the rule, because without it a holder writes without its lock.
 
 A file that only an io_uring instance or a third process's socket holds is still missed. A job that locks through one mount and writes through another is not stopped: no request links the two, and the other mount can be on another machine.
-Holders that keep forking escape the signals. Neither of these options was built:
+Holders that keep forking escape the signals. None of these options was built:
 
 | Option | Objection |
 |---|---|
 | Terminate the requester's cgroup | It can be a login session or the whole machine, so it [terminates unrelated processes](lost-lock-timeout-kills-readers.md). |
+| Signal the holder's process group, which the kernel does atomically with a fork | A script's group has its other commands, and `setsid` leaves it. |
 | After the timeout, fail only the calls of the requester's user | A job with several user ids could write without its lock. |
