@@ -46,6 +46,43 @@ with the script's minimum of 21 machines removed. A payload takes as long as on 
 | From the last write of a mount's step to its last append, ms | 43 to 405 | 13 to 44 |
 | Prefetched, of the 189 writes of a mount that found the lock held | 147 to 160 | 189 |
 
+On 33 virtual machines with 128 ranks and a barrier, two alternating runs wrote 2,660 and 2,909 MB/s, against 2,315 and 2,448. Four ranks without a barrier reached about 3,000 there.
+
+These jobs were checked for a loss, on five machines of the shaped network, in MB/s for each mount. Records below 128 KiB are not prefetched, and were not run.
+
+| | `0cf21e9c` | In the order of the lock |
+|---|---|---|
+| 4 ranks, no barrier | 17.3, 17.3, 16.9 | 16.4, 17.4, 16.7 |
+| 32 ranks, no barrier | 19.1, 19.0, 18.7 | 19.0, 19.0, 19.1 |
+| No delay, links of 2 GB/s, 16 ranks, no barrier: mean (worst) of nine | 332 (286) | 327 (276) |
+| The same with a barrier | 271, 262, 292 | 302, 316, 312 |
+
+## Fewer inspections: not merged
+
+The slowest machines end each step, and are short of processor time. On the virtual machines, a node needs 3.2 to 3.4 s of it for each GB with 128 ranks and a barrier, and about 2.5 s with 4 ranks.
+A rank that has written is inspected on a schedule of its own, and each such search costs two thread switches and a scan of all writers.
+
+The runs had five shaped machines with 128 ranks, a barrier, and regions of 0.3 to 1.2 MiB. Real regions are six times larger, so their gain would be smaller.
+
+| | MB/s for each mount | Processor time of a node, s |
+|---|---|---|
+| As merged | 17.6, 17.6, 18.6; 18.0, 18.0, 18.2 | 2.3 to 2.7 |
+| No inspection of a thread that would be behind eight known writes | 16.8, 17.8, 16.5 | 1.3 to 1.8 |
+| Such threads share one search in 64 ms, if they have written since those eight blocked | 17.8, 18.0, 18.1 | 1.3 to 1.7 |
+
+The first variant lost the order late in a step. It probably read the block times too late: the processors' clocks drift by more than the 5 ms within which the ranks had blocked.
+
+The second is [`patches/shared-prefetch-inspections.patch`](patches/shared-prefetch-inspections.patch), on `f56c3c3d`. It lacks a reliable test. The one in the patch hung in one of three runs, before any search for its idle threads.
+Their `open` probably waited for the paused node, which was not confirmed.
+
+## One token request for many writes: not merged
+
+A prefetch already requests its token, so no write waits for one. But the token server gets a message for each write.
+[`patches/batched-write-tokens.patch`](patches/batched-write-tokens.patch), on `f56c3c3d`, requests the tokens of the next 16 queued writes together. It has not been compiled or measured.
+It does not join adjacent ranges, because a write would then wait for the holders of the other parts.
+
+The second report of a time was left alone too: on the shaped network, a mount sent at most one in 256 writes.
+
 ## Tests
 
 `tests/system/kernel/test_prefetch_order.py` queues eight ranks in the reverse order of their opens, with memory for two copies. It fails with the binary of `0cf21e9c`. `BlockTimeReaderTest` checks the conversion on each processor.
