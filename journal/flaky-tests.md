@@ -146,3 +146,9 @@ The other ones fail no run when they pass, but they then show nothing. We let th
 | `test_mount_in_an_invisible_namespace_follows_a_rename_during_lookups` | 1 of 4 | 3 of 3, within 6 s. Kept. |
 | `test_mapping_outlasts_truncation_and_growth` | 1 of 4 | 0 of 3. Not kept. |
 | `test_mounts_follow_remote_exchanges_while_agents_are_killed` | 1 of 4 | 0 of 3. Not kept. |
+
+## A slow lookup starts an inspection
+
+Under stalls of the daemons, `test_execution_is_not_inspected` counted a failed inspection in 2 of 32 runs. A lookup that takes over 100 ms makes the daemon read the caller's path, also in `execve`. That is intended: it has a timeout of 1 s, and the reply does not wait for it.
+The test concerns the inspections for which a request of `execve` would wait, and those would occur in every execution. So it now repeats its set-up until an execution has none. With the other node and the manager paused for 0.3 s during the first lookup,
+the old test failed 5 of 5 runs, and the new one none.

@@ -45,10 +45,15 @@ def test_execution_is_not_inspected(cluster):
     """An inspection would deadlock on a real Linux 4.18. Here it would fail."""
     local, remote = cluster.get_paths("program")
     shutil.copy(shutil.which("true"), remote)
-    with subprocess.Popen(["sh", "-c", 'read line; exec "$0"', local], stdin=subprocess.PIPE) as shell:
-        restart_with_denied_paths(cluster, "node-0", f"*/{shell.pid}/syscall")
-    assert shell.returncode == 0
-    assert "caller_inspection_failure_count" not in cluster.get_stats(0)
+
+    def has_executed_without_inspection():
+        with subprocess.Popen(["sh", "-c", 'read line; exec "$0"', local], stdin=subprocess.PIPE) as shell:
+            restart_with_denied_paths(cluster, "node-0", f"*/{shell.pid}/syscall")
+        assert shell.returncode == 0
+        return "caller_inspection_failure_count" not in cluster.get_stats(0)
+
+    # A lookup that takes over 100 ms starts an inspection, for which its reply does not wait.
+    wait_until(has_executed_without_inspection)
 
 
 def test_agent_lowers_the_cached_size(cluster):
