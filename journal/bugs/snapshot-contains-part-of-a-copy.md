@@ -14,21 +14,16 @@ The copy reads the snapshot epoch before its first write. Each later write compa
 The later writes of a copy to a buffered file are now durable ones.
 `test_snapshot_contains_a_copy_whole_or_not_at_all` is its test.
 
-## `sendfile` and `splice`
-
-The kernel splits these into WRITE requests of 64 KiB that do not show their call. With the binary of `0cf21e9c`, a snapshot had 2.4 of the 48 MiB of one `sendfile`.
-
-To inspect the caller of each small WRITE would slow all programs. So each thread remembers the end and the epoch of its last write, and a write that starts there is a `continue_write`.
-Only if the epoch has changed is the thread inspected. The kernel stores the target's new offset at the end of the call, so a lower offset in `fdinfo`, or in the argument of `splice`, proves that the call has written bytes already.
-The request is then refused, and the call returns a short count. Any other write is repeated without the condition.
-
-**Cost:** after the creation or deletion of a snapshot, each sequential writer stores one payload twice. A program that ignores a short count of `sendfile` now gets a truncated copy during a snapshot, as with `copy_file_range`.
-
-`test_snapshot_contains_a_sendfile_call_whole_or_not_at_all` fails without the fix. `test_snapshot_between_sequential_calls_refuses_none` checks the opposite case.
-
 ## Open
 
-| Case | Obstacle |
-|---|---|
-| `sendfile` into a buffered file | `continue_write` is durable, so the rule would end the buffering of all sequential writes. |
-| An io_uring write of several requests | io_uring repeats a refused remainder on any worker, so the state must belong to the file, as in [the unmerged patch](../large-io-uring-writes.md). `test_snapshot_contains_a_large_entry_whole_or_not_at_all` is an expected failure. |
+The kernel splits `sendfile` and `splice` into a file into WRITE requests of 64 KiB that do not show their call. A snapshot had 2.4 of the 48 MiB of one `sendfile`.
+
+[`patches/sendfile-ends-at-a-snapshot.patch`](../patches/sendfile-ends-at-a-snapshot.patch), which was 85fd03c0, applies the same rule. Each thread remembers the end and the epoch of its last write. If a write starts there in another epoch,
+the thread is inspected, and a `sendfile` or `splice` that has written bytes already ends with a short count. That passed its tests, but it is **undone**:
+
+- The snapshot has the same bytes as before. Only the count that the program sees changes.
+- On a local disk, `sendfile` between regular files is not short below 2 GiB, so a program may ignore its count. Any snapshot would then truncate that program's live copy, which is worse than a partial copy in the snapshot.
+- Every sequential writer stored one payload twice after each snapshot.
+
+Holding the snapshot until the call ends is no remedy, because no request shows that end. An io_uring write of several requests has the same gap, and io_uring repeats a refused remainder on any worker.
+`test_snapshot_contains_a_sendfile_call_whole_or_not_at_all` and `test_snapshot_contains_a_large_entry_whole_or_not_at_all` are expected failures.

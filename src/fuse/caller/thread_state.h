@@ -69,14 +69,6 @@ struct CompletedLookup {
   TimePoint time = TimePoint::min();
 };
 
-// A successful positional WRITE.
-struct CompletedWrite {
-  uint64_t file_number = 0;
-  uint64_t end = 0;
-  // SnapshotAdmin::get_epoch before the write.
-  Epoch snapshot_epoch = 0;
-};
-
 // What the previous requests of one application thread say about its next one.
 struct ThreadState {
   // Precedes the other methods for each request, and sets request.follows_capability_check.
@@ -97,7 +89,6 @@ struct ThreadState {
   CallRetry retry;
   // The last request read security.capability of this node id.
   NodeId capability_check = 0;
-  CompletedWrite last_write;
   CompletedLookup last_lookup;
   CompletedLookup previous_lookup;
   // How many of these two have been followed by lookups only.

@@ -465,22 +465,6 @@ Result<bool> is_first_ring_request(const CallerThread& thread, const Transfer& t
   return !candidates.empty() && candidates[0].match == MatchLevel::kExact;
 }
 
-// The kernel stores the new offset of the target only at the end of the call.
-Result<bool> continues_kernel_transfer(const CallerThread& thread, const Transfer& transfer) {
-  constexpr size_t kSpliceTargetOffsetIndex = 3;
-  ASSIGN_OR_RETURN(const SystemCall call, thread.get_system_call());
-  const Submission target{.descriptor = find_transfer_descriptor(call, Direction::kWrite),
-                          .offset = transfer.offset};
-  if (!target.descriptor || !has_same_file(thread, target, transfer).value_or(false)) return false;
-  if (const uint64_t address = call.arguments[kSpliceTargetOffsetIndex];
-      call.number != SYS_sendfile && address != 0) {
-    ASSIGN_OR_RETURN(const auto offsets, thread.read_array<uint64_t>(address, 1));
-    return !offsets.empty() && offsets[0] < transfer.offset;
-  }
-  ASSIGN_OR_RETURN(const std::string text, thread.read_file(absl::StrCat("fdinfo/", *target.descriptor)));
-  return find_labelled_number(text, "pos:").value_or(transfer.offset) < transfer.offset;
-}
-
 Result<bool> is_ring_writer(const CallerThread& thread) {
   ASSIGN_OR_RETURN(const SystemCall call, thread.get_untranslated_system_call());
   return is_in_ring_write(thread, " fuse_")

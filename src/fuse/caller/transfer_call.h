@@ -96,9 +96,6 @@ Result<TransferCall> inspect_transfer(const CallerThread& thread, const Transfer
 // Returns true if the thread is submitting an io_uring entry whose first request is `transfer`.
 Result<bool> is_first_ring_request(const CallerThread& thread, const Transfer& transfer);
 
-// Returns true if the WRITE `transfer` is a further request of a sendfile or splice call.
-Result<bool> continues_kernel_transfer(const CallerThread& thread, const Transfer& transfer);
-
 // Returns true if io_uring has sent the WRITE for which the thread waits.
 Result<bool> is_ring_writer(const CallerThread& thread);
 

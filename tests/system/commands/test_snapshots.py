@@ -1,6 +1,5 @@
 """Snapshots through mounts."""
 
-import ctypes
 import errno
 import fcntl
 import json
@@ -20,7 +19,6 @@ from harness import (MIB, get_error_message, make_command, open_descriptor, run_
                      wait_until)
 from metrics_support import METRICS_PORT, get_endpoints, send_request
 from pause_support import pause_process
-from system_calls import LIBC
 from users import User, impersonate
 
 
@@ -245,46 +243,6 @@ def test_snapshot_contains_a_copy_whole_or_not_at_all(make_cluster):
         copied_size, _ = run_concurrently([lambda: os.copy_file_range(source, target, size),
                                            create_snapshot_during_copy])
     assert (mount / ".snapshots/backup/target").stat().st_size in (0, copied_size)
-
-
-def test_snapshot_contains_a_sendfile_call_whole_or_not_at_all(make_cluster, tmp_path):
-    mount, remote_mount = make_cluster(nodes=2, block_servers=3, managers=1).mounts
-    data = os.urandom(48 * MIB)
-    (tmp_path / "source").write_bytes(data)
-    call_ends = [0]
-
-    def send_file():
-        while call_ends[-1] < len(data):
-            call_ends.append(call_ends[-1] + os.sendfile(target, source, None, len(data)))
-
-    def create_snapshot_during_call():
-        wait_until(lambda: (remote_mount / "target").stat().st_size > 0)
-        run_gyrefs("snapshot", "create", remote_mount, "backup")
-
-    with open_descriptor(tmp_path / "source") as source, open_descriptor(mount / "target") as target:
-        run_concurrently([send_file, create_snapshot_during_call])
-    assert (mount / ".snapshots/backup/target").stat().st_size in call_ends
-    assert (remote_mount / "target").read_bytes() == data
-
-
-def test_snapshot_between_sequential_calls_refuses_none(make_cluster, tmp_path):
-    [mount] = make_cluster(nodes=1, block_servers=3, managers=1).mounts
-    (tmp_path / "source").write_bytes(b"data")
-    reader, writer = os.pipe()
-    os.write(writer, b"data" * 2)
-    os.close(writer)
-    with (open_descriptor(tmp_path / "source") as source, open_descriptor(mount / "target") as target,
-          open(reader, "rb")):
-        # Python repeats a call after EINTR, and the C library does not.
-        calls = [lambda: LIBC.write(target, b"data", 4)] * 2 + [
-            lambda: LIBC.sendfile(target, source, None, 4),
-            lambda: LIBC.splice(reader, None, target, None, 4, 0),
-            lambda: LIBC.splice(reader, None, target, ctypes.byref(ctypes.c_int64(16)), 4, 0)]
-        for index, call in enumerate(calls):
-            assert call() == 4
-            run_gyrefs("snapshot", "create", mount, f"backup-{index}")
-    for index in range(len(calls)):
-        assert (mount / f".snapshots/backup-{index}/target").read_bytes() == b"data" * (index + 1)
 
 
 def test_fsck_names_a_damaged_file_that_only_a_snapshot_contains(make_cluster):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fuse_io_uring_support import REMOTE_DATA
-from harness import KIB, MIB, open_descriptor, wait_until
+from harness import KIB, MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
 from inode_locks import hold_inode_lock
 from known_issue_support import mark_known_issue
 from limited_appends_support import APPEND_FLAGS, append_under_limit
@@ -66,3 +66,23 @@ def test_position_after_an_append_with_a_late_lease_is_the_end_of_its_record(clu
         finally:
             cluster.resume("manager-0")
         assert append.result() == os.lseek(descriptor, 0, os.SEEK_CUR)
+
+
+@mark_known_issue("the requests of one sendfile call look like those of separate calls")
+def test_snapshot_contains_a_sendfile_call_whole_or_not_at_all(make_cluster, tmp_path):
+    mount, remote_mount = make_cluster(nodes=2, block_servers=3, managers=1).mounts
+    data = os.urandom(48 * MIB)
+    (tmp_path / "source").write_bytes(data)
+    call_ends = [0]
+
+    def send_file():
+        while call_ends[-1] < len(data):
+            call_ends.append(call_ends[-1] + os.sendfile(target, source, None, len(data)))
+
+    def create_snapshot_during_call():
+        wait_until(lambda: (remote_mount / "target").stat().st_size > 0)
+        run_gyrefs("snapshot", "create", remote_mount, "backup")
+
+    with open_descriptor(tmp_path / "source") as source, open_descriptor(mount / "target") as target:
+        run_concurrently([send_file, create_snapshot_during_call])
+    assert (mount / ".snapshots/backup/target").stat().st_size in call_ends
