@@ -2,10 +2,12 @@
 
 #include <boost/asio/post.hpp>
 
+#include "runtime/linux/thread_priority.h"
+
 namespace gyrefs::inline runtime {
 
-DiskThreadPool::DiskThreadPool(EventLoop& loop, size_t max_thread_count)
-    : loop_(loop), max_thread_count_(max_thread_count) {
+DiskThreadPool::DiskThreadPool(EventLoop& loop, size_t max_thread_count, bool has_raised_priority)
+    : loop_(loop), max_thread_count_(max_thread_count), has_raised_priority_(has_raised_priority) {
   start_thread();
 }
 
@@ -44,6 +46,12 @@ Task<int> DiskThreadPool::execute(std::function<ssize_t()> system_call) {
   co_return call->result;
 }
 
-void DiskThreadPool::start_thread() { threads_.push_back(start_context_thread(context_, "gyrefs-disk")); }
+void DiskThreadPool::start_thread() {
+  const auto run_calls = [this] {
+    if (has_raised_priority_) raise_thread_priority();
+    context_.run();
+  };
+  threads_.push_back(start_background_thread(run_calls, "gyrefs-disk"));
+}
 
 }  // namespace gyrefs::inline runtime

@@ -11,7 +11,8 @@ class DiskThreadPool {
   // The limit of the calls that are running, or waiting for a thread.
   static constexpr size_t kMaxCallCount = 64;
 
-  DiskThreadPool(EventLoop& loop, size_t max_thread_count);
+  // `has_raised_priority` is for calls that only wait for a device, and copy no data.
+  DiskThreadPool(EventLoop& loop, size_t max_thread_count, bool has_raised_priority = false);
   // Blocks until the calls that have started have returned.
   ~DiskThreadPool();
 
@@ -26,6 +27,7 @@ class DiskThreadPool {
 
   EventLoop& loop_;
   const size_t max_thread_count_;
+  const bool has_raised_priority_;
   // A completion can outlive the pool.
   const std::shared_ptr<Semaphore> free_calls_ = std::make_shared<Semaphore>(kMaxCallCount);
   std::atomic<size_t> call_count_ = 0;
