@@ -60,3 +60,19 @@ The tunnel is one thread with one queue, and ignores [packet classes](packet-cla
 | 253, 4 ranks | None; 3 MiB | 15.9; 14.6 | 6.8; 4.8 | 48; 51 |
 
 The rows are single runs unless they say otherwise. A fixed window would also cap a fast network, and an adaptive one could gain no more than the best fixed one. CUBIC in place of the machines' BBR gave 3.17 against 2.90 GB/s in one pair on 33 machines, which is within the spread of equal runs.
+
+## The block server's disk threads
+
+A log record took 12 to 22 ms at a median round trip of 4 ms, and a block server's event loop waited for a core four times as long as it ran. The disks of these machines are on a loop device, so each write and sync also
+[passes through a thread](disk-io.md#virtual-block-devices), which needs a core twice. 33 machines with 4 ranks, three alternating rounds of one binary, GB/s:
+
+| Variant | Runs | Mean payload time, ms |
+|---|---|---|
+| `0cf21e9c` | 3.10, 3.26, 3.11 | 73, 62, 66 |
+| `c193c7b2` | 3.12, 3.28, 3.26 | 73, 68, 68 |
+| **Its disk threads have the event loop's priority** | 3.38, 3.41, 3.37 | 56, 57, 60 |
+| Linux AIO in place of those threads, which is unsafe on md devices | 3.19, 3.31, 3.28 | 62, 71, 51 |
+| All shard writes share their syncs | 3.14, 3.38, 3.22 | 71, 68, 67 |
+
+The priority gains 3 to 8%, and applies only to direct I/O, whose threads copy nothing. A disk that uses AIO gains only for its syncs. We had aimed at the log record, but that fell by only about 1 ms; the gain came from the shards.
+[`patches/disk-thread-experiments.patch`](patches/disk-thread-experiments.patch), on `c193c7b2`, has the three variants.
