@@ -33,7 +33,10 @@ It now sets a bit in the holder's record if the requester's process opens the fi
 Unlike the two attempts, this rule only adds holders, so it cannot cause a write without the lock.
 
 The bit is the highest of `open_age_milliseconds`, which release 0.5.0 leaves 0. **Cost:** one system call for each open and close of an open file while the mount has locks, and one for each holder of that file if the caller is not a main thread.
-After a restart, the readers of a file whose requester has opened it twice are terminated again.
+After a restart, the readers of a file whose requester had it open twice are terminated again.
+
+The first version never cleared the bit. An independent test of lost locks, model-labelled, showed that a holder that had only read its file by path then got an unrelated reader terminated.
+So the daemon now keeps the numbers of the requester's other opens, ignores their closes, and clears the bit at the RELEASE of the last one (`test_reader_is_spared_after_the_holder_has_read_its_file_by_path`).
 
 All four cases of `test_orphan_with_the_lock_of_a_requester_that_has_another_description_is_terminated` fail with the binary of `0cf21e9c`.
 

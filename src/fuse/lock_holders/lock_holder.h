@@ -19,8 +19,8 @@ struct LockHolder {
   uint32_t is_process_lock = 0;
   // The time from that open to grant_time.
   uint32_t open_age_milliseconds : 31 = 0;
-  // 1 if the requester has opened the file a second time, or has closed it since the grant. Its descriptors
-  // then need not have the open file description of the lock.
+  // 1 if the requester has a second open of the file, or has closed the first since the grant. Its
+  // descriptors then need not have the open file description of the lock.
   uint32_t may_have_other_description : 1 = 0;
 };
 

@@ -94,8 +94,12 @@ Status LockHolderTable::add_holder(const Request& request, const std::shared_ptr
            (other->opener_id == request.header.pid || other->opener_id == holder.process_id ||
             other->opener_id == holder.opener_id);
   };
-  if (holder.is_process_lock == 0 && std::ranges::any_of(files_.list_files(request.inode), is_second_open))
-    holder.may_have_other_description = 1;
+  std::set<uint64_t> other_file_numbers;
+  if (holder.is_process_lock == 0) {
+    std::ranges::copy_if(files_.list_files(request.inode),
+                         std::inserter(other_file_numbers, other_file_numbers.end()), is_second_open);
+  }
+  holder.may_have_other_description = other_file_numbers.empty() ? 0 : 1;
   const Result<size_t> slot_index = file_.add_holder(holder);
   if (!slot_index.ok()) {
     return calls_.refuse_call(request, ENOLCK,
@@ -103,26 +107,36 @@ Status LockHolderTable::add_holder(const Request& request, const std::shared_ptr
                                           std::string(slot_index.status().message())));
   }
   owner->incarnations = {node_.get_incarnation()};
-  entries_[owner->id] = {holder, *slot_index, owner, lock};
+  entries_[owner->id] = {holder, *slot_index, owner, lock, std::move(other_file_numbers)};
   return {};
 }
 
-void LockHolderTable::record_descriptor_change(const Request& request, InodeId inode) {
+void LockHolderTable::record_descriptor_change(const Request& request, InodeId inode, uint64_t file_number) {
   const LockOwnerTable* const owners = entries_.empty() ? nullptr : files_.find_lock_owners(inode);
   if (owners == nullptr) return;
   const uint32_t thread_id = request.header.pid;
+  const bool is_release = request.has_opcode(FUSE_RELEASE);
   // This saves a system call for each holder of a shared lock.
-  const bool is_main_thread = is_thread_of_process(thread_id, thread_id);
+  const bool is_main_thread = is_release || is_thread_of_process(thread_id, thread_id);
   for (const uint64_t owner_id : owners->list_owner_ids()) {
     const auto position = entries_.find(owner_id);
-    if (position == entries_.end()) continue;
+    if (position == entries_.end() || position->second.owner == nullptr) continue;
     Entry& entry = position->second;
     LockHolder& holder = entry.holder;
-    if (holder.is_process_lock != 0 || holder.may_have_other_description != 0 ||
-        !(is_main_thread ? thread_id == holder.process_id
-                         : is_thread_of_process(thread_id, holder.process_id)))
+    if (holder.is_process_lock != 0 || entry.may_be_closed) continue;
+    if (is_release) {
+      entry.other_file_numbers.erase(file_number);
+    } else if (is_main_thread ? thread_id != holder.process_id
+                              : !is_thread_of_process(thread_id, holder.process_id)) {
       continue;
-    holder.may_have_other_description = 1;
+    } else if (request.has_opcode(FUSE_FLUSH)) {
+      entry.may_be_closed = !entry.other_file_numbers.contains(file_number);
+    } else {
+      entry.other_file_numbers.insert(file_number);
+    }
+    const uint32_t is_ambiguous = entry.may_be_closed || !entry.other_file_numbers.empty() ? 1 : 0;
+    if (holder.may_have_other_description == is_ambiguous) continue;
+    holder.may_have_other_description = is_ambiguous;
     if (entry.slot_index) file_.update_holder(*entry.slot_index, holder);
   }
 }

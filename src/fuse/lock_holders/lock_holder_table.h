@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "fs/node.h"
 #include "fs/snapshot/snapshot_ids.h"
@@ -25,9 +26,9 @@ class LockHolderTable {
   // next daemon would not know of it.
   Status add_holder(const Request& request, const std::shared_ptr<LockOwner>& owner,
                     const token::FileLock& lock);
-  // Precedes the reply to `request`, which opens or closes `inode`. Sets
-  // LockHolder::may_have_other_description for the locks that its process has requested on that inode.
-  void record_descriptor_change(const Request& request, InodeId inode);
+  // Precedes the reply to `request`, which opens, closes or releases the file `file_number` of `inode`.
+  // Updates LockHolder::may_have_other_description for the locks on that inode.
+  void record_descriptor_change(const Request& request, InodeId inode, uint64_t file_number);
   // For the owner's last unlock or its close, also if that fails.
   void remove_holder(uint64_t owner_id);
   // For an expulsion. Each of `incarnations` may have inherited the locks.
@@ -53,6 +54,10 @@ class LockHolderTable {
     std::shared_ptr<LockOwner> owner;
     // The owner's properties in the lock protocol.
     token::FileLock lock;
+    // The other open files of the inode that the requester has opened.
+    std::set<uint64_t> other_file_numbers;
+    // The requester has closed a descriptor that is not one of other_file_numbers.
+    bool may_be_closed = false;
   };
 
   bool adopt_holder(const LockHolder& holder);

@@ -153,6 +153,22 @@ def test_orphan_with_the_lock_of_a_requester_that_has_another_description_is_ter
     assert is_detached_worker_terminated(cluster, *arguments)
 
 
+def test_reader_is_spared_after_the_holder_has_read_its_file_by_path(cluster):
+    root = cluster.mounts[0]
+    with Interpreter(root) as holder, Interpreter(root) as reader:
+        holder.run_statements(OPEN_STATEMENT, LOCK_STATEMENTS["flock"])
+        reader.run_statements(REOPEN_STATEMENT)
+        record = find_holder_file(cluster).read_bytes()
+        holder.run_statements(f"os.close({REOPEN_STATEMENT})")
+        # The kernel sends the RELEASE after the return of the close.
+        wait_until(lambda: find_holder_file(cluster).read_bytes() == record)
+        drop_locks_of_first_node(cluster, "kill")
+        assert holder.process.wait(60) == -signal.SIGTERM
+        # The mount serves again once every signalled process has exited.
+        wait_until(lambda: is_successful(os.mkdir, root / "directory"))
+    assert reader.process.returncode == 0
+
+
 def test_holders_of_many_shared_locks_are_terminated(cluster):
     root = cluster.mounts[0]
     names = ["lock", *map(str, range(7))]
