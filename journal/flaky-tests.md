@@ -152,3 +152,17 @@ The other ones fail no run when they pass, but they then show nothing. We let th
 Under stalls of the daemons, `test_execution_is_not_inspected` counted a failed inspection in 2 of 32 runs. A lookup that takes over 100 ms makes the daemon read the caller's path, also in `execve`. That is intended: it has a timeout of 1 s, and the reply does not wait for it.
 The test concerns the inspections for which a request of `execve` would wait, and those would occur in every execution. So it now repeats its set-up until an execution has none. With the other node and the manager paused for 0.3 s during the first lookup,
 the old test failed 5 of 5 runs, and the new one none.
+
+## The search before release 0.6.0
+
+The machine had a load of 80 to 160 on 32 cores. Besides stalls after `epoll_wait`, each daemon started up to 400 ms late, which changes the winner of the first election, and a `chmod` moved the role of the root directory.
+
+| Tests | Perturbation | Failures |
+|---|---|---|
+| The 523 in the files that have changed since 0.5.0 | None | None |
+| The 214 new tests and expected failures | Stalls of up to 200 ms, delays at lines, and the role on node-1 | None |
+| 1,404 other tests, with the default `expulsion_timeout` in `faults` | The same | None |
+| 1,381 tests, with expulsions in `faults`, and without `posix` | Stalls of up to 150 ms, and the role on the last node | `test_execution_is_not_inspected` |
+| The 37 that bound a counter, three times | Stalls of up to 250 ms, about three times a second | None |
+
+The race of the power loss was found only by reading, and that of the restore only by full runs. So other rare ones probably remain. The failures under [Left](#left) did not recur, and their causes are still unknown.
