@@ -88,7 +88,8 @@ Task<Reply> handle_create(const HandlerContext& context, const Request& request)
       if (has_error(attributes, ESTALE)) continue;
       if (attributes.ok()) {
         context.cache.record_size(attributes->inode, attributes->generation, attributes->size);
-        CO_RETURN_IF_ERROR(co_await context.cache.synchronize_readers(attributes->inode, request.deadline));
+        CO_RETURN_IF_ERROR(
+            co_await context.cache.finish_local_truncation(attributes->inode, request.deadline));
       }
     }
     if (!attributes.ok()) co_return attributes.status();

@@ -10,7 +10,7 @@ import time
 
 import pytest
 from harness import MIB, open_descriptor, run_concurrently, wait_until
-from limited_appends_support import APPEND_FLAGS, append_under_limit
+from limited_appends_support import APPEND_FLAGS, append_under_limit, open_and_link_after_remote_truncation
 from system_calls import get_cached_size, open_on_failing_node
 
 # Appends to argv[1] under a limit of 1 MiB, and truncates argv[2] whenever the file is almost that long.
@@ -66,6 +66,22 @@ def test_append_beside_a_second_appender_is_not_cut(cluster):
             try:
                 wait_until(lambda: remote.stat().st_size > 0)
                 check_appends()
+            finally:
+                appender.kill()
+
+
+def test_local_truncation_lowers_the_size_of_an_appender_with_another_node_id(cluster):
+    local, remote = cluster.get_paths("log")
+    with open_and_link_after_remote_truncation(local, remote) as file:
+        with subprocess.Popen(["dd", "if=/dev/zero", "bs=1"], stdout=file) as appender:
+            try:
+                wait_until(lambda: remote.stat().st_size > 0)
+                for _ in range(100):
+                    file.truncate(MIB)
+                    os.truncate(local, 0)
+                    assert get_cached_size(file.fileno()) < MIB
+                    append_under_limit(file.fileno())
+                    assert b"record" in remote.read_bytes()
             finally:
                 appender.kill()
 

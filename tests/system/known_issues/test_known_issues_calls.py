@@ -10,7 +10,7 @@ from fuse_io_uring_support import REMOTE_DATA
 from harness import KIB, MIB, open_descriptor, run_concurrently, run_gyrefs, wait_until
 from inode_locks import hold_inode_lock
 from known_issue_support import mark_known_issue
-from limited_appends_support import APPEND_FLAGS, append_under_limit
+from limited_appends_support import APPEND_FLAGS, append_under_limit, open_and_link_after_remote_truncation
 from node_id_modes import stop_agents
 from system_calls import get_cached_size
 
@@ -39,6 +39,14 @@ def test_size_correction_of_an_idle_file_does_not_time_out_behind_blocked_files(
         for truncation in truncations:
             truncation.result()
     assert cluster.get_stats(0).get("locked_correction_timeout_count", 0) <= blocked_count
+
+
+@mark_known_issue("a LINK gives a file whose cached size is too high a new node id")
+def test_descriptor_keeps_its_path_after_a_remote_truncation_and_a_link(cluster):
+    local, remote = cluster.get_paths("log")
+    with open_and_link_after_remote_truncation(local, remote) as file:
+        local.stat()
+        assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(local)
 
 
 @pytest.mark.xfail(reason="the kernel applies RLIMIT_FSIZE to its cached size before any request",

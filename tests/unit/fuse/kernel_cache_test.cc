@@ -266,6 +266,85 @@ TEST_F(PendingTruncationTest, StatCouldReturnTheMarkerUntilTheFailedTruncationHa
   EXPECT_FALSE(cache_.may_have_marker(*node_));
 }
 
+// An append has taken its offset from the cached size of node_, and holds its inode lock. The file is
+// truncated through a newer id, which has another inode lock.
+class TruncationThroughNewerIdTest : public KernelCacheTest {
+ protected:
+  static constexpr uint64_t kAppendLength = 10;
+
+  TruncationThroughNewerIdTest() {
+    node_->is_superseded = true;
+    newer_node_ = nodes_.add_lookup(kFile, {FUSE_ROOT_ID, "file"});
+    reply_applied_.set();
+  }
+  Task<Result<AgentResult>> run_agent_command(AgentOperation operation, NodeId id) override {
+    EXPECT_EQ(id, node_->id);
+    if (operation == AgentOperation::kWaitForInodeLock) {
+      co_await inode_unlocked_.wait();
+      co_await cache_.run_locked_correction(node_);
+    }
+    co_return co_await KernelCacheTest::run_agent_command(operation, id);
+  }
+  Task<> truncate_to_zero() {
+    fs::Attributes attributes = kFile;
+    attributes.generation = 1;
+    attributes.size = 0;
+    Request request = make_request(FUSE_SETATTR);
+    request.node = newer_node_;
+    request.arguments.resize(sizeof(fuse_setattr_in));
+    request.deadline = TimePoint::max();
+    cache_.begin_truncation(*newer_node_, 0);
+    ++newer_node_->pending_change_count;
+    EXPECT_OK(co_await cache_.prepare_setattr_reply(request, attributes, false));
+    --newer_node_->pending_change_count;
+    cache_.end_truncation(newer_node_);
+    size_after_truncation_ = cached_.size;
+  }
+  // The append is stored at offset 0, but the kernel raises its size from the earlier offset.
+  void finish_append() {
+    Request request = make_request(FUSE_WRITE);
+    request.deadline = TimePoint::max();
+    agent_released_.emplace();
+    ASSERT_OK(simulator_.run(
+        cache_.finish_extension(request, node_, 1, kFile.size + kAppendLength, kAppendLength)));
+    cached_.size = kFile.size + kAppendLength;
+    inode_unlocked_.set();
+    agent_released_->set();
+  }
+
+  NodeReference newer_node_;
+  Event inode_unlocked_;
+  std::optional<uint64_t> size_after_truncation_;
+  TaskGroup tasks_{simulator_.get_environment().runtime};
+};
+
+TEST_F(TruncationThroughNewerIdTest, ReturnsOnlyAfterTheAppendCannotRestoreTheEarlierSize) {
+  ASSERT_NE(newer_node_->id, node_->id);
+  tasks_.spawn(truncate_to_zero());
+  simulator_.run_for(100ms);
+  EXPECT_EQ(size_after_truncation_, std::nullopt);
+  finish_append();
+  simulator_.run(tasks_.join());
+  EXPECT_EQ(size_after_truncation_, kAppendLength);
+}
+
+TEST_F(TruncationThroughNewerIdTest, SucceedsAfterATimeoutIfTheAppendStalls) {
+  tasks_.spawn(truncate_to_zero());
+  simulator_.run_for(3s);
+  EXPECT_EQ(size_after_truncation_, 0);
+  finish_append();
+  simulator_.run_for(100ms);
+  EXPECT_EQ(cached_.size, kAppendLength);
+}
+
+// The other SETATTR may wait for the inode lock of newer_node_ in the same way.
+TEST_F(TruncationThroughNewerIdTest, DoesNotWaitForASetattrThatHoldsTheInodeLock) {
+  ++node_->pending_change_count;
+  tasks_.spawn(truncate_to_zero());
+  simulator_.run_for(1ms);
+  EXPECT_TRUE(size_after_truncation_.has_value());
+}
+
 TEST_F(KernelCacheTest, FailsAtDeadlineAndRaisesSizeOnlyAfterEarlierReplyIsApplied) {
   const Request request = make_request(FUSE_LINK);
   cache_.begin_unconditional_reply(request, *node_, 100);
