@@ -152,6 +152,7 @@ The other ones fail no run when they pass, but they then show nothing. We let th
 Under stalls of the daemons, `test_execution_is_not_inspected` counted a failed inspection in 2 of 32 runs. A lookup that takes over 100 ms makes the daemon read the caller's path, also in `execve`. That is intended: it has a timeout of 1 s, and the reply does not wait for it.
 The test concerns the inspections for which a request of `execve` would wait, and those would occur in every execution. So it now repeats its set-up until an execution has none. With the other node and the manager paused for 0.3 s during the first lookup,
 the old test failed 5 of 5 runs, and the new one none.
+An independent review, model-labelled, found that this would miss an intermittent inspection. So an inspection in an execution of under 100 ms now fails the test at once.
 
 ## The search before release 0.6.0
 

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -49,10 +50,14 @@ def test_execution_is_not_inspected(cluster):
     def has_executed_without_inspection():
         with subprocess.Popen(["sh", "-c", 'read line; exec "$0"', local], stdin=subprocess.PIPE) as shell:
             restart_with_denied_paths(cluster, "node-0", f"*/{shell.pid}/syscall")
+            start_time = time.monotonic()
+        # A lookup that takes over 100 ms starts an inspection, for which its reply does not wait.
+        may_have_slow_lookup = time.monotonic() - start_time > 0.1
         assert shell.returncode == 0
-        return "caller_inspection_failure_count" not in cluster.get_stats(0)
+        is_inspected = "caller_inspection_failure_count" in cluster.get_stats(0)
+        assert may_have_slow_lookup or not is_inspected
+        return not is_inspected
 
-    # A lookup that takes over 100 ms starts an inspection, for which its reply does not wait.
     wait_until(has_executed_without_inspection)
 
 

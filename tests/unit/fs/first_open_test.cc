@@ -38,7 +38,7 @@ class FirstOpenTest : public FileSystemFixture {
     CO_ASSIGN_OR_RETURN(const FileClaim claim, co_await fs.claim_file(inode, FileUse::kWrite));
     CO_RETURN_IF_ERROR(co_await fs.open(inode, mode));
     if (mode == OpenMode::kReadable) attributes = co_await fs.get_attributes_for_open(inode);
-    CO_RETURN_IF_ERROR(attributes.status());
+    if (!attributes.ok()) co_return attributes.status();
     // The kernel's check of the permissions follows the reply.
     co_return (co_await fs.revalidate_attributes(*attributes)).status();
   }
