@@ -6,6 +6,7 @@
    which a window could remove, or the wait for a core? The shaped network has priority queues and no tunnel, so it cannot tell. 36 machines are enough for full stripes.
 2. Where does the time of `gyrefs bench forecast --ranks-per-mount 128 --step-barrier` go? That job had half the rate of one without a barrier on 253 machines, and was never profiled.
 3. Do the changes that follow gain against 0.5.0 on the same 253 machines, and what do they reach on 700?
+4. At most 500 machines were available. Does the job with 128 ranks run without an error on twice as many as before, and does the rate return after a fault there? On 700 it had not, unlike on 253.
 
 ## Method
 
