@@ -5,6 +5,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "runtime/linux/clocks.h"
@@ -66,7 +67,7 @@ Result<TimePoint> BlockTimeReader::read_block_time(const CallerThread& thread) {
   ASSIGN_OR_RETURN(const Duration task_clock, read_task_clock(thread));
   ASSIGN_OR_RETURN(const uint32_t processor, read_last_processor(thread));
   if (!clock_origins_.contains(processor)) {
-    const CallerThread calling_thread = thread.get_other_thread(gettid(), IdNamespace::kDaemon);
+    const CallerThread calling_thread = thread.get_other_thread(syscall(SYS_gettid), IdNamespace::kDaemon);
     ASSIGN_OR_RETURN(const TimePoint origin, measure_clock_origin(calling_thread, processor));
     clock_origins_[processor] = origin;
   }
