@@ -7,12 +7,14 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 
 - [Access times](access-times.md)
 - [One rule for ambiguous io_uring writes](ambiguous-io-uring-writes.md)
+- [The time for which an append holds the inode lock](append-lock-time.md)
 - [The file position after an append](append-position.md)
 - [The round trips of an append](append-round-trips.md)
 - [The thread switches of a small call](append-thread-switches.md)
 - [What real software found](application-compatibility.md)
 - [Authentication](authentication.md)
 - [Authorization at the metanode](authorization.md)
+- [128 ranks with a barrier on separate machines](barrier-on-many-machines.md)
 - [The baseline](baseline.md)
 - [How the forecast benchmark measures](benchmark-method.md)
 - [The metanode behind a broken or flapping link](broken-and-flapping-links.md)
@@ -54,6 +56,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Fault tests with real processes](fault-testing.md)
 - [Deleting a large file](file-deletion.md)
 - [File times after a wrong clock](file-times.md)
+- [The first opens and the first connections of a job](first-opens-and-connections.md)
 - [The first run on 700 machines](first-run-on-700-machines.md)
 - [Races in the system tests](flaky-tests.md)
 - [A node that keeps failing](flapping-nodes.md)
@@ -69,7 +72,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [What io_uring does to a direct I/O file](io-uring-requests.md)
 - [Attributes and names in the kernel's cache](kernel-cache.md)
 - [Wait cycles through kernel locks](kernel-wait-cycles.md)
-- [Large io_uring writes that do not mix (unfinished)](large-io-uring-writes.md)
+- [Large io_uring writes that do not mix (rejected)](large-io-uring-writes.md)
 - [The late collapse of a checkpoint on 700 machines](late-collapse.md)
 - [A failed call has no later effect](late-effects.md)
 - [The cluster manager's lease](leader-election.md)
@@ -102,6 +105,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Old kernels](old-kernels.md)
 - [Four stalls that stay open](open-stall-rows.md)
 - [The opens at the start of a job](open-storm.md)
+- [The order of queued writes](order-of-queued-writes.md)
 - [Messages ahead of shards](packet-classes.md)
 - [Page reads that block a notification](page-reads.md)
 - [A region table that no leader loads](paged-region-table.md)
@@ -120,6 +124,7 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 - [Several ranks on one mount](ranks-on-one-mount.md)
 - [The rebuild on separate machines](rebuild-on-many-machines.md)
 - [Recovering a region whose record is lost](record-recovery.md)
+- [The steps from a lost machine to the next call](recovery-steps.md)
 - [The refresh of open inodes after a lapse](refresh-after-a-lapse.md)
 - [One region table with live byte ranges](region-table.md)
 - [Release audit](release-audit.md)
@@ -202,11 +207,16 @@ time, and the [manual](../README.md#documentation) describes today's. The [bugs]
 Each is named in an entry, with its base commit.
 
 - [append-passthrough-trial.patch](patches/append-passthrough-trial.patch)
+- [append-stall-model.patch](patches/append-stall-model.patch)
 - [assume-mount-after-incomplete-search.patch](patches/assume-mount-after-incomplete-search.patch)
+- [batched-write-tokens.patch](patches/batched-write-tokens.patch)
 - [bounded-replacements.patch](patches/bounded-replacements.patch)
 - [buffered-overwrite-check.patch](patches/buffered-overwrite-check.patch)
 - [busy-ranks-test.patch](patches/busy-ranks-test.patch)
 - [data-plane-experiments.patch](patches/data-plane-experiments.patch)
+- [disk-thread-experiments.patch](patches/disk-thread-experiments.patch)
+- [early-requests.patch](patches/early-requests.patch)
+- [failover-model.patch](patches/failover-model.patch)
 - [io-uring-write-parts.patch](patches/io-uring-write-parts.patch)
 - [leader-load-test.patch](patches/leader-load-test.patch)
 - [marker-for-deferred-correction.patch](patches/marker-for-deferred-correction.patch)
@@ -217,8 +227,14 @@ Each is named in an entry, with its base commit.
 - [prefetch-medium-writes.patch](patches/prefetch-medium-writes.patch)
 - [refuse-split-appends.patch](patches/refuse-split-appends.patch)
 - [rename-agent-thread.patch](patches/rename-agent-thread.patch)
+- [role-avoids-token-server-of-written-file.patch](patches/role-avoids-token-server-of-written-file.patch)
+- [sendfile-ends-at-a-snapshot.patch](patches/sendfile-ends-at-a-snapshot.patch)
+- [shard-window.patch](patches/shard-window.patch)
+- [shards-avoid-the-leader.patch](patches/shards-avoid-the-leader.patch)
+- [shared-prefetch-inspections.patch](patches/shared-prefetch-inspections.patch)
 - [splice-cut-at-cached-size.patch](patches/splice-cut-at-cached-size.patch)
 - [stat-during-pending-write.patch](patches/stat-during-pending-write.patch)
+- [time-slices.patch](patches/time-slices.patch)
 - [unknown-term-is-diverged.patch](patches/unknown-term-is-diverged.patch)
 - [weight-model.patch](patches/weight-model.patch)
 - [writable-shared-mappings.patch](patches/writable-shared-mappings.patch)

@@ -77,3 +77,71 @@ A log record took 12 to 22 ms at a median round trip of 4 ms, and a block server
 
 The priority gains 3 to 8%, and applies only to direct I/O, whose threads copy nothing. A disk that uses AIO gains only for its syncs. We had aimed at the log record, but that fell by only about 1 ms; the gain came from the shards.
 [`patches/disk-thread-experiments.patch`](patches/disk-thread-experiments.patch), on `c193c7b2`, has the three variants.
+
+## 0.5.0 against the changes, on 253 machines
+
+`5e99bc4a` alternated with `a87178f0`, which has the [order of the prefetches](order-of-queued-writes.md), the changes to [appends](append-lock-time.md), [opens](first-opens-and-connections.md) and [recoveries](recovery-steps.md),
+and that priority. The probe wrote 135.8 MB/s on the median machine and 89.3 on the slowest. In each run, some machines lost 40 to 70% of their time to the hypervisor, and not always the same ones.
+Only the first run of each kind with `a87178f0`, and the run with two faults, read their data back; all of it was right.
+
+| GB/s, in the order of the rounds | `5e99bc4a` | `a87178f0` | Without relays |
+|---|---|---|---|
+| 128 ranks and a barrier, 457 GB | 11.7, 11.4, 12.6 | 11.0, 11.7, 14.2 | 12.5 |
+| 128 ranks without a barrier | | 14.3 | |
+| 4 ranks, 267 GB | 14.5, 15.4, 16.5 | 14.5, 16.6, 15.4 | 14.7 |
+| Cold terrain, 72 GB | 15.6, 16.4, 13.1 | 15.9, 15.4, 16.4 | 16.0 |
+
+**No gain shows beyond the spread, although the order of the prefetches had gained 15 to 19% on 33 machines.** The writes of a step now flow evenly at 20 to 26 GB/s, but then all wait 2 to 10 s for the last machine.
+The target of 16 GB/s is missed. The median with a barrier is 0.82 of the one run without, where the target is 0.85. The last machines of a step were of two kinds:
+
+| Last machine | Evidence | What could help |
+|---|---|---|
+| It loses 40 to 70% of its time to the hypervisor | Its core has a fifth to a half of the median speed, and it is idle for 10 to 30%. If it enters the step late, its writes are no extensions, so all 128 run at once, with log records of 100 ms behind 64 MiB of shards. | Less CPU time for each byte. Ranks cannot move. |
+| It has the highest offsets | Its ranks queue in about ascending order, so 60 to 80 of its 384 writes need their own announcement to 252 watchers, whose slowest takes about 0.3 s. The machine is idle for half of the time. | `O_WRONLY` or `ftruncate`, which need no announcement. Only durable sizes may be announced, so one cannot cover the queue. |
+
+One run of `a87178f0` for each fault, with 4 ranks. `SIGSTOP` stopped all daemons of a machine, so its peers got no reset, but its kernel still accepted connections.
+
+| Stopped at 12 s | Longest call | Failed calls | Rate from 15 s later, against 22 GB/s before |
+|---|---|---|---|
+| The metanode's machine, with its manager | 5.3 s | 0 | 0.86 |
+| That and the leader's | 6.3 s | 0 | 0.81 |
+
+With the second fault and 128 ranks, `3aeb5b30` had [stalled for 9 s](dense-nodes-on-256-machines.md). The replays now took 0.7 s in place of 3.0.
+
+## Where the time goes on 497 machines
+
+One run of `a87178f0` for each column, and every byte was verified. The probe wrote 157.8 MB/s on the median machine, and 96.2 on the slowest. 0.5.0 did not run on these machines.
+
+| | 4 ranks | 128 ranks and a barrier |
+|---|---|---|
+| Size; duration; rate | 2,139 GB; 84.4 s; 25.3 GB/s | 1,200 GB; 53.3 s; 22.5 GB/s |
+| Limit at the probe's median machine; duration / limit | 27.3 s; 3.1 | 15.3 s; 3.5 |
+| The same for its slowest machine | 44.7 s; 1.9 | 25.1 s; 2.1 |
+| 50%, 90% and all of the machines had finished after | 75.4, 78.0, 84.4 s | The third step: 9.0, 9.3, 10.4 s |
+| Write: p50; p99 | 0.12; 0.91 s | 3.9; 8.7 s |
+| Append: p50; p99 | 0.14; 0.46 s | 2.9; 6.2 s |
+| `open`: p50; p99 | 0.56; 1.1 s | 0.96; 2.0 s |
+| Longest call; failed calls | 7.2 s; 0 | 12.8 s; 0 |
+| **The mean machine until the 90% mark, % of its cores** | | |
+| Computing: node; block server; ranks | 7.6; 6.3; 0.5 | 7.9; 4.5; 0.6 |
+| Sending: the tunnel and other processes; kernel threads | 23.9; 12.0 | 18.0; 8.5 |
+| Stolen; idle | 10.1; 41.6 | 10.8; 50.8 |
+| Sent MB/s; share of the time with a busy disk | 64; 36% | 53; 19% |
+| **The mean rank, % of its time** | | |
+| In its write; of that, waiting for the size | 48.1; 6.5 | 29.1; 0.0 |
+| In its own append; in the kernel's queue for it | 19.1; 27.5 | 0.5; 21.4 |
+| Between calls, or at the barrier | 0.5 | 45.3 |
+| **The last 49 machines:** stolen time; a slow core; waiting for others | 24; 0; 25 | 25; 4; 20 |
+
+The cold terrain of 142 GB had 19.5 GB/s, and the read-backs 38.9 and 55.9. With 4 ranks, a machine wrote 51 MB/s, against 53 in the [run of 0.5.0 on 700 others](where-the-time-goes.md). So nothing suggests that 700 machines would now exceed 37.4 GB/s.
+
+In a third checkpoint with 4 ranks, a writer's daemon was paused for 8 s. The longest call elsewhere took 4.4 s, and from 15 s after the pause began, the rate was 0.99 of the 34.4 GB/s before. A manager's machine was stopped later, but the checkpoint's role had left it
+shortly before, so **the loss of the metanode was not measured at this size**. No call failed, and every byte was verified. That run had one write of 10.6 s, 20 s after the stop, and the run without a fault one of 7.2 s. Both came near the end, at a fill of over 60%, and were not traced.
+
+## What stands in the way
+
+| Obstacle | Measurement | What could remove it |
+|---|---|---|
+| The kernel runs a mount's appends in turn, and each has four round trips. | With the barrier, the median machine had written a step after 6.0 s, at 43 to 55 GB/s, and needed 3.0 s more for its appends. With 4 ranks, the ranks spent 47% of their time in appends. | [No exact design is left](append-lock-time.md#what-stands-in-the-way) that removes a round trip. A log for each node avoids the metanode. |
+| The three spare nodes share two cores with a manager and the tunnel. | One lost 20 to 36% of its time to the hypervisor. A role moved up to four times in a run, that of the log also to a machine with ranks, where a commit and an announcement took 102 ms in place of 34. | More cores for the managers, and [fewer token requests](order-of-queued-writes.md). Neither was tried. |
+| The slowest machine | The checkpoints took 1.9 and 2.1 times its limit. | Ranks cannot move. |

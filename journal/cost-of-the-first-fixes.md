@@ -30,3 +30,19 @@ The checkpoint of 16 mounts was slower in each pair, by 1 to 16%, and the extrac
 | `tar -x`, ms | 4,013; 5,701; 4,355 | 4,251; 4,528; 4,407 |
 
 No cost shows within that noise.
+
+## All changes up to `9999ca21`
+
+`5e99bc4a` alternated with `9999ca21` on an idle machine. The runs with 2 and 4 mounts used the cluster of 16.
+
+| Measure | `5e99bc4a` | `9999ca21` |
+|---|---|---|
+| Checkpoint, 16 mounts, MB/s | 3,703; 3,765; 3,787 | 3,588; 3,557; 3,664 |
+| Its terrain read | 7,038; 7,230; 7,039 | 6,969; 6,987; 6,337 |
+| Checkpoint, 2 mounts x 16 ranks | 2,623; 2,731; 2,642 | 2,389; 2,363; 2,537 |
+| 4 mounts x 128 ranks, with a barrier | 2,586; 2,612; 2,558 | 2,529; 2,458; 2,626 |
+| Records of 47,008 bytes | 161; 161; 167 | 162; 158; 160 |
+| `tar -x`, ms | 3,553; 3,825; 3,512 | 3,760; 3,762; 3,875 |
+| Appends a second, 700 mounts | 46,233; 45,783; 44,554 | 44,145; 46,107; 46,484 |
+
+**The checkpoint of 16 mounts is 3 to 6% slower than in 0.5.0, and that of 2 mounts 4 to 13%, in every pair.** The first was already slower at `89df5246`. The cause is not established.

@@ -206,3 +206,32 @@ acknowledged byte and record verified.
 
 The read-back at 703 machines waited for the new metanode. `1ff33fc` [reads the block map ahead](checkpoint-read-back.md),
 which has not been measured at that size.
+
+## 0.5.0 against `d6fd493`
+
+The machines and the method are those of [scale](../docs/scale.md).
+
+| Measure | Probe | `d6fd493` | 0.5.0 | Target |
+|---|---|---|---|---|
+| **700 machines**, one run of `3a780cc8` | | | | |
+| Durable checkpoint of 3 TB, GB/s | 63.0 | | 37.4 | 40, **missed** |
+| Cold terrain of 200 GB, GB/s | 45.0 | | 32.6 | 0.8 of the probe, **missed** |
+| Read-back of the checkpoint, GB/s | 45.0 | | 63.8 | |
+| Longest call elsewhere while a writer is paused for 40 s, s | | | 4.7 | |
+| The same after a storage machine loses power | | | 4.8 | 5 |
+| The same after the machine of the metanode and of a manager does | | | 12.4 | 5, **missed** |
+| Checkpoint during those three faults, GB/s | | | 9 to 14 | |
+| **253 machines**, three alternating runs of `8b5287c0`: median (range) | | | | |
+| Durable checkpoint of 265 GB, GB/s | 23.5 | 8.1 (5.3 to 8.1) | 14.0 (9.8 to 14.9) | 0.8 of the probe, **missed** |
+| The same with one rank on each mount, one run without the read-back | 13.5 | | 6.4 | 0.8 of the probe, **missed** |
+| Cold terrain of 72 GB, GB/s | 18.6 | 12.0 (11.8 to 15.6) | 18.4 (10.2 to 20.0) | 0.9 of the probe; missed in one run |
+| Read-back, GB/s | 18.6 | 16.5 (12.9 to 20.0) | 22.5 (17.0 to 26.0) | 0.9 of the probe |
+| Slowest `open` of the checkpoint, s | | 10.8 (7.3 to 16.6) | 0.77 (0.63 to 0.78) | 1 |
+| Median `stat` of the monitor, ms | | 280 (243 to 424) | 97 (66 to 180) | 50, **missed** |
+| Longest call elsewhere after the pause; the storage machine; the metanode (one run), s | | | 4.0; 4.5; 5.3 | 5, **missed** for the metanode |
+
+No call failed on a machine without a fault, and every acknowledged byte was verified after the faults. The paused writer was expelled, and its calls failed.
+
+- The slowest machine changes within a minute, so a read can exceed the probe, and ratios below about 1.3 prove little. Two earlier builds wrote the 3 TB at 24.9 and 24.1 GB/s on other machines.
+- `8b5287c0` still had a [placement on nearby disks](cold-terrain-read.md#the-result-on-700-machines), which speeds up the terrain read. The release omits it, for its durability.
+- From 8 to 56 s, the 3 TB checkpoint ran at 44 to 50 GB/s. [Where the time goes](where-the-time-goes.md) has its start, its tail and its waits.

@@ -28,8 +28,9 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [`gyrefs cluster up` succeeded without a mount](cluster-up-without-mount.md)
 - [One `chown`, `truncate` or exclusive `open` took effect twice](committed-change-repeated.md)
 - [A compaction of the fork records let orphans write under a lost lock](compaction-loses-orphan.md)
+- [A compaction stored versions of headers without a reservation](compaction-stores-unreserved-versions.md)
 - [Concurrent exchanges detach a nested mount](concurrent-exchanges-detach-mount.md)
-- [`disk confirm` counts an added disk that has never started (open)](confirm-counts-unstarted-disks.md)
+- [`disk confirm` counted an added disk that had never started](confirm-counts-unstarted-disks.md)
 - [`copy_file_range` within a file copied bytes from beyond its old end](copy-reads-its-own-extension.md)
 - [A corrupt last batch was taken for a torn write](corrupt-last-batch.md)
 - [One damaged sector took a disk out of service](corrupt-superblock.md)
@@ -104,6 +105,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A grace period continues although the usage was below the soft limit](grace-period-is-not-reset.md)
 - [A harmless `chmod` gave a group member ESTALE](group-member-gets-estale.md)
 - [A holder without a visible descriptor stopped the mount without end](hidden-holder-of-a-lost-lock.md)
+- [io_uring writes were misplaced where the kernel hides the queue](hidden-io-uring-queue.md)
 - [A new daemon removed the holder file of a running one](holder-file-of-running-daemon.md)
 - [A hung disk refused metadata reservations](hung-disk-refuses-reservations.md)
 - [A log file on a hung disk blocked its daemon](hung-log-file.md)
@@ -145,7 +147,8 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Leftover `added` entries deny the majority of a migration (open)](leftover-entries-deny-majority.md)
 - [A late lease killed every appender with a file size limit](limited-appender-killed-by-marker.md)
 - [A link that had taken effect gave EIO after a lapse](link-fails-after-lapse.md)
-- [After a restore, `linkat` of an old descriptor names another file (open)](link-of-a-retired-node-id.md)
+- [After a restore, `linkat` of an old descriptor named another file](link-of-a-retired-node-id.md)
+- [The cached size stayed too high after a truncation through another node id](local-truncation-misses-other-node-ids.md)
 - [A stalled write delayed calls on unrelated files](lock-agent-delays-unrelated-files.md)
 - [A lock of a closed file caused a conflict](lock-outlasts-close.md)
 - [A long queue of lock waiters deposes each manager in turn](lock-queue-deposes-managers.md)
@@ -251,7 +254,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [A removed working directory gives ESTALE after an expulsion](removed-directory-after-expulsion.md)
 - [A removed disk delays every later failover by 4.3 s](removed-disk-delays-failover.md)
 - [A removed FIFO or working directory gave ESTALE](removed-fifo.md)
-- [After ESTALE, a removed file counts toward its quota for 2 s (open)](removed-file-counts-after-estale.md)
+- [After ESTALE, a removed file counted toward its quota for 2 s](removed-file-counts-after-estale.md)
 - [A remote rename detaches the mounts below its directory](rename-detaches-mounts.md)
 - [An open FIFO gives ESTALE after a remote rename and a local unlink](renamed-fifo-estale.md)
 - [Renames of many nodes onto one name took quadratic time](renames-onto-one-name.md)
@@ -382,6 +385,7 @@ One entry for each bug, with its cause and the fixes that were tried. An entry's
 - [Any transaction could overdraw the disk log](transactions-overdraw-disk-log.md)
 - [`ftruncate` by every rank of a large job failed with EIO](truncation-by-every-rank.md)
 - [A failed asynchronous write removed another node's records, and `ftruncate` gave EPERM](truncation-outside-pid-namespace.md)
+- [A truncation under a snapshot waited for its own reservation](truncation-waits-for-its-own-reservation.md)
 - [Neither of two dead disks could be removed](two-dead-disks-cannot-be-removed.md)
 - [The space of unaligned overwrites was never freed](unaligned-overwrites-are-not-compacted.md)
 - [A changed frame with a valid checksum was accepted](unauthenticated-frames.md)

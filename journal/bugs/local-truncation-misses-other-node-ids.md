@@ -44,3 +44,9 @@ No test covers the call for a CREATE, which needs a race for the name.
 - The file gets a new id although the agent works. That is harmless for sizes now, but has [the other effects of a new id](../../docs/internals/fuse.md#node-ids).
   See `test_descriptor_keeps_its_path_after_a_remote_truncation_and_a_link`.
 - With a `sendfile` loop on each mount, that load made only 175 to 462 appends in 20 s instead of about 8,000, on a loaded machine. The slowest truncation took 2.4 to 5.4 s in three runs before the fix, and 2.6 and 6.2 s after it. The cause was not traced.
+
+## A stall that the fix has added
+
+An independent test of the fix, model-labelled, appended through the old id while another process truncated the new one, and a third read that with `sendfile` or a mapping. Truncations then stalled for 0.5 to 2.1 s:
+7 in 8 s at worst, against 143 before the fix. From the code, the SETATTR waits for the append, the append for a page READ, and that READ for the SETATTR, until a timeout.
+If the limit of 2 s ends the wait, the cached size can stay too high, as in 2 checks against 226 before. The fix stays, because the wrong size was worse, and both need a second node id. The stall has no test.

@@ -37,6 +37,8 @@ After a restart, the readers of a file whose requester had it open twice are ter
 
 The first version never cleared the bit. An independent test of lost locks, model-labelled, showed that a holder that had only read its file by path then got an unrelated reader terminated.
 So the daemon now keeps the numbers of the requester's other opens, ignores their closes, and clears the bit at the RELEASE of the last one (`test_reader_is_spared_after_the_holder_has_read_its_file_by_path`).
+The reader is still terminated if the holder has closed a duplicate of its descriptor, as Python's `mmap` does: that FLUSH looks like the close of the last one. We keep that, because the write without the lock is worse.
+The same test found that an earlier open by another thread of the requester is not recorded, which leaves the gap of the next section open for it too.
 
 All four cases of `test_orphan_with_the_lock_of_a_requester_that_has_another_description_is_terminated` fail with the binary of `0cf21e9c`.
 
